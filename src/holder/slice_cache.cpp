@@ -5,8 +5,8 @@
 namespace holdup::holder {
 namespace {
 
-// Long enough for the next window's look-ups.
-constexpr Nanos kKeepFor = 1500 * kMillisecond;
+// Long enough for the next window's look-ups. A large slice is kept so only while its job's look-ups go far back.
+constexpr Nanos kKeepFor = 1500 * kMillisecond, kRememberLookBackFor = 10 * kSecond;
 // Three windows of 1,000 workers on three peers. Keeping more would only touch fresh memory, which is slow.
 constexpr std::size_t kMostKeptBytes = 960 * kMiB;
 // Another job's next report is given this long to be done with its slices.
@@ -56,6 +56,7 @@ SliceCache::Entry* SliceCache::begin(const Need& need) {
   const std::size_t held = known != nullptr ? known->bytes : 0;
   const std::size_t more_bytes = std::max(need.peak_bytes, held) - held;
   if (more_bytes > 0 && !make_room(need, more_bytes)) return nullptr;
+  if (turn_of(need.id) < 0) looked_back_at_[std::get<0>(need.id)] = context_.loop.now();
   Entry& entry = entries_[need.id];
   entry.busy = true;
   entry.small = is_small(need.peak_bytes);
@@ -120,9 +121,12 @@ std::vector<std::pair<SliceCache::Worth, SliceCache::Id>> SliceCache::victims(St
 void SliceCache::forget(Id id) { bytes_ -= entries_.extract(id).mapped().bytes; }
 
 void SliceCache::sweep() {
+  const Nanos now = context_.loop.now();
+  std::erase_if(looked_back_at_, [&](const auto& stream) { return now - stream.second > kRememberLookBackFor; });
   for (auto next = entries_.begin(); next != entries_.end();) {
     const auto& [id, entry] = *next++;
-    if (entry.busy || context_.loop.now() - entry.used_at < kKeepFor) continue;
+    const bool lingers = entry.small || looked_back_at_.contains(std::get<0>(id));
+    if (entry.busy || (lingers && now - entry.used_at < kKeepFor)) continue;
     if (turn_of(id) < 0) forget(id);
   }
 }

@@ -1,72 +1,14 @@
 // A slice that is spread over machines must give the same bytes as one that is whole, to every question of an inquiry.
 #include <gtest/gtest.h>
 
-#include <ranges>
-
-#include "analysis/canvass.hpp"
 #include "analysis/damage.hpp"
 #include "analysis/elastic.hpp"
 #include "analysis/random_job.hpp"
 #include "analysis/slice/question.hpp"
+#include "analysis/split_slice.hpp"
 
 namespace holdup::analysis {
 namespace {
-
-// What a walker and the holders of its parts do. Ranges of two workers are dealt to the parts in turn.
-class SplitSlice {
- public:
-  SplitSlice(SliceId id, std::uint32_t workers, std::span<const Blob> segments, std::size_t parts, Matching matching)
-      : id_(id), workers_(workers), matching_(matching), headers_(parts), walker_(id, workers, {}) {
-    std::vector<std::vector<Blob>> held(parts);
-    for (const Blob& blob : segments) {
-      const segment::Header header = segment::peek(blob.view());
-      headers_[header.key.worker / 2 % parts].push_back(header);
-      held[header.key.worker / 2 % parts].push_back(blob);
-      unpulled_[header.key.worker].push_back(blob);
-    }
-    for (std::vector<Blob>& own : held) holders_.push_back(std::make_unique<Slice>(id, workers, std::move(own)));
-    const auto numbers = std::views::keys(unpulled_);
-    walker_.expect({numbers.begin(), numbers.end()});
-  }
-
-  std::string answer(const std::string& question) {
-    return Canvass::can_answer(question) ? canvass(question) : pull(question);
-  }
-
-  int pulls = 0, pulled_workers = 0;
-
- private:
-  std::string canvass(const std::string& question) {
-    Canvass canvass(id_, workers_, headers_, question, matching_);
-    while (!canvass.questions().empty()) {
-      std::vector<std::string> answers;
-      for (const auto& [part, bytes] : canvass.questions()) answers.push_back(holders_[part]->answer(bytes));
-      canvass.accept(answers);
-    }
-    return canvass.take_answer();
-  }
-
-  std::string pull(const std::string& question) {
-    for (;; ++pulls) {
-      try {
-        return walker_.answer(question);
-      } catch (const Lacking& lacking) {
-        for (const WorkerId worker : std::set(lacking.workers.begin(), lacking.workers.end())) {
-          walker_.add(unpulled_.at(worker));
-          pulled_workers += static_cast<int>(unpulled_.erase(worker));
-        }
-      }
-    }
-  }
-
-  SliceId id_;
-  std::uint32_t workers_;
-  Matching matching_;
-  std::vector<Canvass::Part> headers_;
-  std::vector<std::unique_ptr<Slice>> holders_;
-  std::map<WorkerId, std::vector<Blob>> unpulled_;
-  Slice walker_;
-};
 
 struct SplitCosts {
   int questions = 0, pulls = 0, pulled_workers = 0;

@@ -76,6 +76,19 @@ TEST_F(SliceCacheTest, AJobThatIsStuckGivesWayToAnother) {
   EXPECT_TRUE(decode(2, 0, 0, 2 * kSecond));
 }
 
+TEST_F(SliceCacheTest, LargeSlicesGoWithTheirReportUnlessTheirJobLooksFarBack) {
+  for (const StreamId stream : {1, 2}) ASSERT_TRUE(decode(stream, 0, 0));
+  ASSERT_TRUE(decode(2, -1, 0));
+  cache.sweep();
+  EXPECT_NE(cache.find(id(1, 0, 0)), nullptr);
+  for (const StreamId stream : {1, 2}) {
+    ASSERT_TRUE(decode(stream, 0, 0));
+    put_job(stream, kNext + 1);
+    cache.sweep();
+    EXPECT_EQ(cache.find(id(stream, 0, 0)) != nullptr, stream == 2);
+  }
+}
+
 TEST_F(SliceCacheTest, ASliceThatIsOverTheBudgetIsLetInAlone) {
   ASSERT_NE(begin(1, 0, 0, 20), nullptr);
   EXPECT_EQ(begin(1, 0, 1, 100), nullptr);
