@@ -2,8 +2,20 @@
 
 #include "analysis/slice/question.hpp"
 #include "analysis/slice/survey.hpp"
+#include "analysis/window/books.hpp"
 
 namespace holdup::analysis {
+namespace {
+
+// In an audit, shared out among the parts.
+constexpr std::size_t kMostPassages = 1U << 19U;
+
+std::size_t part_at(std::span<const std::size_t> part_of, WorkerId worker) {
+  if (worker >= part_of.size()) throw Error("a question names a worker outside the job");
+  return part_of[worker];
+}
+
+}  // namespace
 
 struct Canvass::Impl {
   std::uint32_t declared;
@@ -13,7 +25,9 @@ struct Canvass::Impl {
   std::vector<PartQuestion> questions;
   std::optional<Surveyor> surveyor;
   std::vector<std::size_t> sighted_in;  // the part that each message of a look-up went to
-  std::string answer;
+  Audit audited;
+  bool done = false;
+  std::optional<std::string> answer;
 
   void put(std::size_t part, const auto& body) {
     std::string bytes = ask(step, body);
@@ -30,19 +44,30 @@ struct Canvass::Impl {
     return all;
   }
 
-  // Any part can answer for a sender that has no segment.
-  void divide(const LookUp& whole, std::span<const Part> members) {
+  // Of each worker. Any part can answer for one that has no segment.
+  std::vector<std::size_t> find_parts(std::span<const Part> members) const {
     std::vector<std::size_t> part_of(numbering.size());
     for (std::size_t part = 0; part < parts; ++part) {
       for (const segment::Header& header : members[part]) {
         if (const std::optional<WorkerId> worker = numbering.index(header.key.worker)) part_of[*worker] = part;
       }
     }
+    return part_of;
+  }
+
+  void divide(Audit whole, std::span<const std::size_t> part_of) {
+    audited = std::move(whole);
+    std::vector<PassageOrder> divided(parts, {.audit = audited, .most = kMostPassages / parts});
+    for (const WorkerId to : audited.receivers) divided[part_at(part_of, to)].own.push_back(to);
+    step = Topic::passages;
+    for (std::size_t part = 0; part < parts; ++part) put(part, divided[part]);
+  }
+
+  void divide(const LookUp& whole, std::span<const std::size_t> part_of) {
     std::vector<LookUp> divided(parts);
     for (const auto list : {&LookUp::earlier, &LookUp::later}) {
       for (const MessageId& message : whole.*list) {
-        if (message.from >= part_of.size()) throw Error("a question names a worker outside the job");
-        (divided[sighted_in.emplace_back(part_of[message.from])].*list).push_back(message);
+        (divided[sighted_in.emplace_back(part_at(part_of, message.from))].*list).push_back(message);
       }
     }
     step = Topic::look_up;
@@ -59,6 +84,7 @@ struct Canvass::Impl {
   }
 
   void take(const std::vector<std::string>& answers) {
+    done = step != Topic::totals && step != Topic::probes;
     if (step == Topic::totals) {
       const std::vector<Probes> probes = surveyor->take(by_part<Totals>(answers));
       step = Topic::probes;
@@ -73,19 +99,23 @@ struct Canvass::Impl {
       }
     } else if (step == Topic::sends) {
       answer = pack(surveyor->finish(by_part<Sends>(answers)));
+    } else if (step == Topic::passages) {
+      std::vector<Passages> listed = by_part<Passages>(answers);
+      if (std::ranges::none_of(listed, &Passages::too_many))
+        answer = pack(audit(audited, numbering.size(), std::move(listed)));
     } else {
       take_sightings(by_part<Records<Sighting>>(answers));
     }
   }
 
   void pass_empty_rounds() {
-    while (questions.empty() && answer.empty()) take({});
+    while (questions.empty() && !done) take({});
   }
 };
 
 bool Canvass::can_answer(std::string_view question) {
   const Topic topic = topic_of(question);
-  return topic == Topic::survey || topic == Topic::look_up;
+  return topic == Topic::survey || topic == Topic::look_up || topic == Topic::audit;
 }
 
 Canvass::Canvass(SliceId slice, std::uint32_t workers, std::span<const Part> parts, std::string_view question,
@@ -103,7 +133,9 @@ Canvass::Canvass(SliceId slice, std::uint32_t workers, std::span<const Part> par
   ReadQuestion asked = read_question(question, workers, owners);
   impl_->numbering = std::move(asked.numbering);
   if (asked.topic == Topic::look_up) {
-    impl_->divide(unpack<LookUp>(asked.body), parts);
+    impl_->divide(unpack<LookUp>(asked.body), impl_->find_parts(parts));
+  } else if (asked.topic == Topic::audit) {
+    impl_->divide(unpack<Audit>(asked.body), impl_->find_parts(parts));
   } else {
     const bool sampled = is_sampled(matching, events);
     impl_->surveyor.emplace(slice, workers, impl_->numbering, sampled);
@@ -122,6 +154,6 @@ void Canvass::accept(const std::vector<std::string>& answers) {
   impl_->pass_empty_rounds();
 }
 
-std::string Canvass::take_answer() { return std::move(impl_->answer); }
+std::optional<std::string> Canvass::take_answer() { return std::move(impl_->answer); }
 
 }  // namespace holdup::analysis

@@ -5,6 +5,8 @@
 // that of one Slice with all the segments, however they are divided.
 #pragma once
 
+#include <optional>
+
 #include "analysis/engine.hpp"
 #include "segment/segment.hpp"
 
@@ -19,7 +21,7 @@ class Canvass {
     std::string bytes;
   };
 
-  // True of surveys and look-ups. For any other question, a Slice fetches what it lacks.
+  // True of surveys, look-ups and audits. For any other question, a Slice fetches what it lacks.
   static bool can_answer(std::string_view question);
 
   // `workers` is as in WindowSpec. There is at least one part. Throws Error if the question is malformed.
@@ -27,11 +29,12 @@ class Canvass {
           Matching matching = Matching::by_size);
   ~Canvass();
 
-  // The current round, which may be answered in parallel. Empty once there is an answer.
+  // The current round, which may be answered in parallel. Empty once it is done.
   const std::vector<PartQuestion>& questions() const;
   // Takes the round's answers, in the order of its questions, and prepares the next round.
   void accept(const std::vector<std::string>& answers);
-  std::string take_answer();
+  // Nothing if an audit covers so many messages that the slice had better be gathered.
+  std::optional<std::string> take_answer();
 
  private:
   struct Impl;

@@ -23,7 +23,7 @@ template <class T>
   requires std::has_unique_object_representations_v<T>
 struct Records : std::vector<T> {
   static_assert(sizeof(T) % sizeof(std::uint32_t) == 0);
-  static constexpr std::size_t kMostRaw = 1024;
+  static constexpr std::size_t kMostRaw = 256;
 
   template <class Packer>
   void msgpack_pack(Packer& packer) const {

@@ -47,8 +47,8 @@ wire::Task<cluster::Ask::Reply> Answerer::answer(cluster::Ask request) {
   if (!request.is_part && cluster::is_split(context_, request.slice)) {
     layout = co_await layouts_.find(request.slice);
     if (layout && analysis::Canvass::can_answer(request.question)) {
-      std::string canvassed = co_await canvasser_.answer(request, layout);
-      co_return cluster::Ask::Reply{std::move(canvassed)};
+      std::optional<std::string> canvassed = co_await canvasser_.answer(request, layout);
+      if (canvassed) co_return cluster::Ask::Reply{std::move(*canvassed)};
     }
   } else if (request.only_if_held && !knows(request) && !exchange_.holds_most(request.slice)) {
     throw Error("this peer lacks much of the slice");

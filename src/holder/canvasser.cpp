@@ -17,7 +17,8 @@ constexpr Nanos kSlowPartPatience = 400 * kMillisecond;
 
 }  // namespace
 
-wire::Task<std::string> Canvasser::answer(const cluster::Ask& request, std::shared_ptr<const Layout> layout) {
+wire::Task<std::optional<std::string>> Canvasser::answer(const cluster::Ask& request,
+                                                         std::shared_ptr<const Layout> layout) {
   const std::size_t count = layout->segments.size();
   const auto must_wait = [&] {
     return *segments_ > 0 && (*segments_ + count) * kCanvassBytesPerSegment > context_.memory.slices / kCanvassPart &&
@@ -26,17 +27,18 @@ wire::Task<std::string> Canvasser::answer(const cluster::Ask& request, std::shar
   while (must_wait()) co_await wire::sleep(context_.loop, kRetryCanvassAfter);
   *segments_ += count;
   const std::shared_ptr<void> counted(nullptr, [segments = segments_, count](void*) { *segments -= count; });
-  std::string bytes;
+  std::optional<std::string> bytes;
   try {
     bytes = co_await canvass(request, std::move(layout));
-    if (bytes.size() > kMaxFrameBytes / 2) throw cluster::Unable{analysis::Unanalysed::too_large};
+    if (bytes && bytes->size() > kMaxFrameBytes / 2) throw cluster::Unable{analysis::Unanalysed::too_large};
   } catch (const cluster::Unable& unable) {
     bytes = cluster::to_answer(unable);
   }
   co_return bytes;
 }
 
-wire::Task<std::string> Canvasser::canvass(const cluster::Ask& request, std::shared_ptr<const Layout> layout) {
+wire::Task<std::optional<std::string>> Canvasser::canvass(const cluster::Ask& request,
+                                                          std::shared_ptr<const Layout> layout) {
   const auto compute = [&](std::function<void()> step) {
     auto work = [&crashes = context_.crashes, stream = request.slice.stream, slice = request.slice.slice,
                  step = std::move(step)] { cluster::attempt(crashes, stream, window_of(slice), step); };

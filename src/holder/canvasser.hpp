@@ -1,4 +1,4 @@
-// Answers a split slice's surveys and look-ups by asking the holders of its parts.
+// Answers a split slice's surveys, look-ups and audits by asking the holders of its parts.
 //
 // Invariant: it waits for other peers outside the Answerer's queue, and a job's next window never waits here for
 // memory. A part's answer waits for no Canvasser, so peers cannot hold each other up in a circle.
@@ -17,11 +17,11 @@ class Canvasser {
   Canvasser(cluster::Context& context, SliceCache& cache, AnswerHere answer_here)
       : context_(context), cache_(cache), answer_here_(std::move(answer_here)) {}
 
-  // A Canvass can answer the question. Throws Error if some part cannot be had.
-  wire::Task<std::string> answer(const cluster::Ask& request, std::shared_ptr<const Layout> layout);
+  // As from a Canvass, which can answer the question. Throws Error if some part cannot be had.
+  wire::Task<std::optional<std::string>> answer(const cluster::Ask& request, std::shared_ptr<const Layout> layout);
 
  private:
-  wire::Task<std::string> canvass(const cluster::Ask& request, std::shared_ptr<const Layout> layout);
+  wire::Task<std::optional<std::string>> canvass(const cluster::Ask& request, std::shared_ptr<const Layout> layout);
   wire::Task<std::vector<std::string>> ask_parts(const cluster::Ask& request, const Layout& layout,
                                                  const analysis::Canvass& canvass);
   // If the peer fails or turns slow, this one fetches the part and answers for it.

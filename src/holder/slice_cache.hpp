@@ -68,7 +68,7 @@ class SliceCache {
   int busy_small_ = 0, busy_large_ = 0;
   std::map<Id, Entry> entries_;
   std::map<StreamId, Nanos> looked_back_at_;  // when a slice was last asked about that no window was sure to need
-  std::map<StreamId, std::string> names_;  // of the streams' jobs, as of the next
+  std::map<StreamId, std::string> names_;     // of the streams' jobs, as of the next
   ledger::Revision names_revision_ = 0;
 };
 

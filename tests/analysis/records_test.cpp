@@ -15,12 +15,12 @@ Records<MessageId> random_messages(std::size_t count) {
 }
 
 TEST(Records, LongListsArePackedAndComeBackTheSame) {
-  for (const std::size_t count : {0, 1, 1024, 1025, 1536, 5000}) {
+  for (const std::size_t count : {0, 1, 256, 257, 1536, 5000}) {
     const Records<MessageId> messages = random_messages(count);
     const std::string bytes = pack(messages);
     EXPECT_TRUE(unpack<Records<MessageId>>(bytes) == messages) << count;
     EXPECT_NEAR(unpacked_bytes(bytes), count * sizeof(MessageId), 8);
-    EXPECT_EQ(bytes.size() < count * sizeof(MessageId) / 2, count > 1024) << count;
+    EXPECT_EQ(bytes.size() < count * sizeof(MessageId) / 2, count > 256) << count;
   }
 }
 

@@ -27,14 +27,15 @@ class SplitSlice {
   }
 
   std::string answer(const std::string& question) {
-    return Canvass::can_answer(question) ? canvass(question) : pull(question);
+    const std::optional<std::string> canvassed = Canvass::can_answer(question) ? canvass(question) : std::nullopt;
+    return canvassed ? *canvassed : pull(question);
   }
 
   int pulls = 0, pulled_workers = 0;
   std::size_t pulled_bytes = 0, canvassed_bytes = 0;
 
  private:
-  std::string canvass(const std::string& question) {
+  std::optional<std::string> canvass(const std::string& question) {
     Canvass canvass(id_, workers_, headers_, question, matching_);
     while (!canvass.questions().empty()) {
       std::vector<std::string> answers;

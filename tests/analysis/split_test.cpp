@@ -50,6 +50,17 @@ TEST(Split, RandomJobsAnswerAsIfWhole) {
   }
   for (const Topic topic : {Topic::survey, Topic::look_up, Topic::audit, Topic::rehearsal, Topic::walk})
     EXPECT_GT(costs[topic].questions, 100) << static_cast<int>(topic);
+  EXPECT_EQ(costs[Topic::audit].pulls, 0);
+}
+
+TEST(Split, AnAuditOfTooManyMessagesGathersTheSlice) {
+  Script script(8);
+  for (Nanos time = 0; time < ms(10); time += kMicrosecond) script.message(0, time, 7, time + 1);
+  const std::vector<Blob> segments = script.cut(1).front().slices.front();
+  const std::string question = ask(Topic::audit, Audit{{{7}}});
+  SplitSlice split(first_slice(kFirstWindow), 8, segments, 64, Matching::by_size);
+  EXPECT_EQ(split.answer(question), Slice(first_slice(kFirstWindow), 8, segments).answer(question));
+  EXPECT_EQ(split.pulled_workers, segments.size());
 }
 
 // Sixteen groups of four, which meet every 10 ms. Only the first marks outputs.

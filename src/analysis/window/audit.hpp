@@ -2,7 +2,6 @@
 // takes a second pass over a few receivers' events, and is done only for those that look starved.
 #pragma once
 
-#include "analysis/slice/timelines.hpp"
 #include "analysis/window/undelivered.hpp"
 
 namespace holdup::analysis {
@@ -13,8 +12,5 @@ std::vector<Question> plan_audit(const Observation& seen);
 // A job takes a while to run down after a link dies, and the first worker to stop need not be at either end of it. So
 // if `seen.arrears` show that a stall has just begun, these ask about more workers and an earlier time.
 std::vector<Question> widen_audit(const Observation& seen);
-
-// A slice's answer. It reads every worker.
-AuditAnswer audit(const Audit& question, Timelines& lines);
 
 }  // namespace holdup::analysis
