@@ -2,7 +2,7 @@
 """Times every command and HTTP route that reads, on a cluster that holds one finished virtual job.
 
 small   8 workers at 10,000 events/s, for 5 s
-sparse  1,000 workers at 1,000 events/s, for a minute
+sparse  1,000 workers at 1,000 events/s, for 32 s
 busy    400 workers at 150,000 events/s, for 3 s
 """
 
@@ -19,7 +19,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests" / "e2e"))
 from local_cluster import BINARY, Cluster, cpu_seconds, job_path  # noqa: E402
 
-LOADS = {"small": (8, 10_000, 5), "sparse": (1000, 1000, 60), "busy": (400, 150_000, 3)}
+LOADS = {"small": (8, 10_000, 5), "sparse": (1000, 1000, 32), "busy": (400, 150_000, 3)}
 COMMANDS = """status
 why
 why --last 24h

@@ -17,7 +17,7 @@ void EventLog::push_back(const Event& event, std::uint32_t label) {
   if (!room.has_room(slot)) room.places = make_room(slot);
   room.put(0, slot, {event.label, event.peer, event.value});
   *room.offsets = event.offset_ns;
-  room.complete(0, (event.value != 0 ? 1U : 0U) << kValueBit);
+  room.complete(0, event.value != 0 ? 1 : 0);
   commit(1);
 }
 

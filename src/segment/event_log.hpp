@@ -56,10 +56,11 @@ class EventLog {
       places[place_of(ticket)] = fields;
       tickets[i] = ticket;
     }
-    // `value_bit` is in its place. Vectors can do this for many at once.
-    [[gnu::always_inline]] void complete(std::size_t i, Ticket value_bit) const {
+    // `value_bits` are 0 only if its value is. Vectors can do this for many at once.
+    [[gnu::always_inline]] void complete(std::size_t i, std::uint32_t value_bits) const {
       const Ticket ticket = tickets[i];
-      tickets[i] = (ticket >> kTagShift == kOutsideTag ? ticket % (1U << kTagShift) : ticket) | value_bit;
+      tickets[i] = (ticket >> kTagShift == kOutsideTag ? ticket % (1U << kTagShift) : ticket) | std::min(value_bits, 1U)
+                                                                                                    << kValueBit;
       slots[i] = ticket >> kSlotShift;
     }
 

@@ -10,8 +10,7 @@ namespace holdup::segment {
 namespace {
 
 constexpr std::size_t kBatchEvents = 128;
-constexpr std::uint32_t kKindsWithOps = 4, kFirstOpRoute = kKinds * kGroupsPerKind;
-constexpr std::uint32_t kNoRoute = static_cast<std::size_t>(Kind::end) * kGroupsPerKind;
+constexpr std::uint32_t kKindsWithOps = 4, kFirstOpRoute = kGroupsPerKind << PackedEvent::kTagBits, kNoRoute = 0;
 static_assert(names_op(Kind{kKindsWithOps - 1}) && !names_op(Kind{kKindsWithOps}));
 
 // The room for events that this thread's last cut left behind. Cutters that are given a whole slice at a time all use
@@ -31,9 +30,9 @@ void fetch(const void* base, std::size_t bytes) {
 }  // namespace
 
 struct OpenSegment::Batch {
-  bool is_in_time(const PackedEvent& event) const { return (event.stamp >> PackedEvent::kTagBits) - start < length; }
+  bool is_in_time(const PackedEvent& event) const { return (event.stamp - start) >> PackedEvent::kTagBits < length; }
 
-  // The job has listed `ops`.
+  // Operators from `ops` on have no route yet.
   [[gnu::always_inline]] void find_routes(std::uint32_t ops, Offset* offsets) {
     // The compiler takes events apart with vectors only if all their parts are of one size.
     using Word = std::uint64_t __attribute__((may_alias));
@@ -42,34 +41,32 @@ struct OpenSegment::Batch {
     const std::uint32_t end = length;
     HOLDUP_INDEPENDENT_TURNS
     for (std::size_t i = 0; i < count; ++i) {
-      const std::uint64_t time = (words[3 * i] >> PackedEvent::kTagBits) - from, halves = words[3 * i + 1],
-                          value = words[3 * i + 2];
-      const auto offset = static_cast<Offset>(time), label = static_cast<std::uint32_t>(halves);
-      const std::uint32_t tag = static_cast<std::uint32_t>(words[3 * i]) % (1U << PackedEvent::kTagBits);
+      const std::uint64_t stamp = words[3 * i] - from, halves = words[3 * i + 1], value = words[3 * i + 2];
+      const auto low = static_cast<std::uint32_t>(stamp), label = static_cast<std::uint32_t>(halves);
+      const std::uint32_t offset = low >> PackedEvent::kTagBits, tag = low % (1U << PackedEvent::kTagBits);
       const std::uint32_t system =
-          tag == static_cast<std::uint32_t>(Kind::wait) ? static_cast<std::uint32_t>(halves >> 32U) : 0;
+          static_cast<std::uint32_t>(halves >> 32U) & -std::uint32_t{tag == static_cast<std::uint32_t>(Kind::wait)};
       const std::uint32_t by_op = label < ops ? kFirstOpRoute + label * kKindsWithOps + tag : kNoRoute;
-      const std::uint32_t by_residue = tag < kKinds ? tag << 4U | (label & 15U) : kNoRoute;
-      const std::uint32_t unusual = static_cast<std::uint32_t>(time >> 32U) | system | (offset < end ? 0 : 1);
-      const std::uint32_t route = tag < kKindsWithOps ? by_op : by_residue;
+      const std::uint32_t route = tag < kKindsWithOps ? by_op : tag << 4U | (label & 15U);
+      const std::uint32_t unusual = static_cast<std::uint32_t>(stamp >> 32U) | system | (end - 1 - offset) >> 31U;
       routes[i] = unusual == 0 ? route : kNoRoute;
-      value_bits[i] = static_cast<std::uint32_t>(value | value >> 32U) == 0 ? 0 : 1U << kValueBit;
+      value_bits[i] = static_cast<std::uint32_t>(value | value >> 32U);
       offsets[i] = offset;
     }
   }
 
   std::span<const PackedEvent> packed;
-  std::uint64_t start;   // of the slice, from the origin
+  std::uint64_t start;   // of the slice, as a stamp
   std::uint32_t length;  // of its part in which times are ordinary
   Cutter::Reading reading;
   alignas(64) std::array<std::uint32_t, kBatchEvents> routes, value_bits;
 };
 
-OpenSegment::OpenSegment() : slots_(kFirstOpRoute) {
+OpenSegment::OpenSegment() : slots_(kFirstOpRoute, kNoSlot) {
   static_assert(kGroupsPerKind == 16);
-  for (std::uint32_t route = 0; route < kFirstOpRoute; ++route) {
+  for (std::uint32_t route = kKindsWithOps * kGroupsPerKind; route < kKinds * kGroupsPerKind; ++route) {
     const GroupKind kind = GroupKind::of(route / kGroupsPerKind);
-    slots_[route] = is_end(kind.kind) ? kNoSlot : slot_of(kind, route);
+    if (!is_end(kind.kind)) slots_[route] = slot_of(kind, route);
   }
   list(0);
 }
@@ -123,9 +120,9 @@ std::size_t OpenSegment::find_slot(const Batch& batch, std::size_t i) {
 
 // Returns how many are ordinary. Meanwhile the next batch is fetched from the core that wrote it, and its room, which
 // has left the cache if the shipper has slept.
-[[gnu::noinline]] std::size_t OpenSegment::sort_into_groups(const Batch& batch, EventLog::Appender lent) {
+[[gnu::noinline]] std::size_t OpenSegment::sort_into_groups(const Batch& batch) {
   constexpr std::size_t kTogether = 8, kLineBytes = 64;
-  EventLog::Appender room = lent;
+  EventLog::Appender room = events.lend(0);
   const PackedEvent* const packed = batch.packed.data();
   const std::size_t count = batch.packed.size();
   const Detail* const free_places = room.places + events.places_taken();
@@ -165,8 +162,8 @@ std::size_t OpenSegment::find_slot(const Batch& batch, std::size_t i) {
 }
 
 // Completes the first events' offsets and tickets, and returns how many are of the counted kinds.
-[[gnu::always_inline]] inline std::size_t OpenSegment::finish(const Batch& batch, std::size_t count,
-                                                              const EventLog::Appender room) {
+[[gnu::always_inline]] inline std::size_t OpenSegment::finish(const Batch& batch, std::size_t count) {
+  const EventLog::Appender room = events.lend(0);
   const std::span offsets(room.offsets, count);
   static_assert(live_stamp(kSliceLength) == kSliceLength);
   if (batch.reading.live)
@@ -193,21 +190,23 @@ std::size_t OpenSegment::find_slot(const Batch& batch, std::size_t i) {
 Cutter::Added OpenSegment::add_ordinary(std::span<const PackedEvent> packed, Nanos start,
                                         const Cutter::Reading& reading) {
   Batch batch;
-  batch.start = start - reading.origin;
+  batch.start = PackedEvent::of(start - reading.origin, 0, {}).stamp;
   batch.length = std::clamp<Nanos>(reading.until - start, 0, kSliceLength);
   batch.reading = reading;
   if (packed.empty() || !batch.is_in_time(packed.front())) return {};
   take_spare_room();
-  Cutter::Added added;
-  for (std::size_t count = kBatchEvents; count == kBatchEvents && added.events < packed.size(); added.events += count) {
-    batch.packed = packed.subspan(added.events, std::min(kBatchEvents, packed.size() - added.events));
-    const EventLog::Appender room = events.lend(batch.packed.size());
-    with_best_instructions([&] { batch.find_routes(local_ops_.size(), room.offsets); });
-    count = sort_into_groups(batch, room);
-    if (count > 0) added.counted += with_best_instructions([&] { return finish(batch, count, room); });
-    events.commit(count);
-  }
-  return added;
+  return with_best_instructions([&] {
+    Cutter::Added added;
+    for (std::size_t count = kBatchEvents; count == kBatchEvents && added.events < packed.size();
+         added.events += count) {
+      batch.packed = packed.subspan(added.events, std::min(kBatchEvents, packed.size() - added.events));
+      batch.find_routes(local_ops_.size(), events.lend(batch.packed.size()).offsets);
+      count = sort_into_groups(batch);
+      if (count > 0) added.counted += finish(batch, count);
+      events.commit(count);
+    }
+    return added;
+  });
 }
 
 }  // namespace holdup::segment

@@ -32,9 +32,9 @@ class OpenSegment {
 
   OpId list(OpId op);
   void take_spare_room();
-  std::size_t sort_into_groups(const Batch& batch, EventLog::Appender lent);
+  std::size_t sort_into_groups(const Batch& batch);
   std::size_t find_slot(const Batch& batch, std::size_t i);
-  std::size_t finish(const Batch& batch, std::size_t count, EventLog::Appender room);
+  std::size_t finish(const Batch& batch, std::size_t count);
 
   std::vector<OpId> local_ops_, job_ops_;
   std::vector<Slot> slots_;  // by route
