@@ -2,7 +2,7 @@
 // skippable frame follows that has the outline's marks.
 #include <zstd.h>
 
-#include <memory>
+#include <atomic>
 
 #include "base/outline.hpp"
 #include "base/raw.hpp"
@@ -24,15 +24,35 @@ std::size_t checked(std::size_t result) {
   return result;
 }
 
-template <class Context>
-auto owned(Context* context, std::size_t (*free)(Context*)) {
-  if (context == nullptr) throw std::bad_alloc();
-  return std::unique_ptr<Context, decltype(free)>(context, free);
-}
+// Making a context asks the processor for its features, which in a virtual machine takes as long as a small report. So
+// one is kept for the next use.
+template <class Context, Context* (*Make)(), std::size_t (*Free)(Context*), auto Reset>
+class Borrowed {
+ public:
+  Borrowed() : context_(spare().exchange(nullptr)) {
+    if (context_ == nullptr) context_ = Make();
+    if (context_ == nullptr) throw std::bad_alloc();
+    Reset(context_, ZSTD_reset_session_only);
+  }
+  Borrowed(const Borrowed&) = delete;
+  ~Borrowed() { Free(spare().exchange(context_)); }
+
+  Context* get() const { return context_; }
+
+ private:
+  static std::atomic<Context*>& spare() {
+    static std::atomic<Context*> kept;
+    return kept;
+  }
+
+  Context* context_;
+};
+using Compressor = Borrowed<ZSTD_CCtx, ZSTD_createCCtx, ZSTD_freeCCtx, ZSTD_CCtx_reset>;
+using Decompressor = Borrowed<ZSTD_DCtx, ZSTD_createDCtx, ZSTD_freeDCtx, ZSTD_DCtx_reset>;
 
 // Returns the size.
 std::size_t compress_marked(std::string_view report, OutlineMarks marks, std::string& into) {
-  const auto context = owned(ZSTD_createCCtx(), ZSTD_freeCCtx);
+  const Compressor context;
   checked(ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, kCompressionLevel));
   checked(ZSTD_CCtx_setPledgedSrcSize(context.get(), report.size()));
   ZSTD_outBuffer out{into.data(), into.size() - sizeof(Trailer), 0};
@@ -55,9 +75,9 @@ std::optional<OutlineMarks> marks_of(std::string_view compressed) {
 std::string Published::compress(std::string_view report) {
   std::string bytes(ZSTD_compressBound(report.size()) + 2 * sizeof(Trailer), '\0');
   const std::optional<OutlineMarks> marks = report.size() < kLargeReportBytes ? std::nullopt : find_outline(report);
-  bytes.resize(
-      marks ? compress_marked(report, *marks, bytes)
-            : checked(ZSTD_compress(bytes.data(), bytes.size(), report.data(), report.size(), kCompressionLevel)));
+  bytes.resize(marks ? compress_marked(report, *marks, bytes)
+                     : checked(ZSTD_compressCCtx(Compressor().get(), bytes.data(), bytes.size(), report.data(),
+                                                 report.size(), kCompressionLevel)));
   bytes.shrink_to_fit();
   return bytes;
 }
@@ -71,7 +91,8 @@ std::size_t Published::report_bytes() const {
 std::string Published::report() const {
   const std::size_t size = report_bytes();
   std::string text(size, '\0');
-  text.resize(checked(ZSTD_decompress(text.data(), size, compressed_report.data(), compressed_report.size())));
+  text.resize(checked(ZSTD_decompressDCtx(Decompressor().get(), text.data(), size, compressed_report.data(),
+                                          compressed_report.size())));
   return text;
 }
 
@@ -79,7 +100,7 @@ std::string read_outline(const Published& report) {
   const std::optional<OutlineMarks> marks = marks_of(report.compressed_report);
   if (!marks || marks->front_bytes == 0 || marks->front_bytes > report.report_bytes())
     return outline_of(report.report());
-  const auto context = owned(ZSTD_createDCtx(), ZSTD_freeDCtx);
+  const Decompressor context;
   // The front ends in a colon. With room for that too, the next block would be decompressed before the call returned.
   std::string front(marks->front_bytes, ':');
   ZSTD_outBuffer out{front.data(), front.size() - 1, 0};

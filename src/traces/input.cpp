@@ -60,6 +60,7 @@ bool Input::can_read_again() const { return file_bytes_ > 0 && !gzip_; }
 void Input::rewind() {
   if (lseek(file_.number(), first_byte_, SEEK_SET) < 0) fail();
   peeked_.clear();
+  taken_ = 0;
 }
 
 std::size_t Input::read_again(std::uint64_t position, char* into, std::size_t size) const {
@@ -69,12 +70,16 @@ std::size_t Input::read_again(std::uint64_t position, char* into, std::size_t si
 }
 
 std::size_t Input::read(char* into, std::size_t size) {
-  const std::size_t early = peeked_.copy(into, size);
-  peeked_.erase(0, early);
+  // A bundle has two small reads for each segment. A pipe is not read ahead, as it may have no more for now.
+  constexpr std::size_t kSmallBytes = 4 * kKiB, kAheadBytes = 16 * kKiB;
+  if (size < kSmallBytes && size > peeked_.size() - taken_ && can_read_again()) peek(kAheadBytes);
+  const std::size_t early = peeked_.copy(into, size, taken_);
+  taken_ += early;
   return early + read_file(into + early, size - early);
 }
 
 std::string_view Input::peek(std::size_t size) {
+  peeked_.erase(0, std::exchange(taken_, 0));
   if (const std::size_t held = peeked_.size(); held < size) {
     peeked_.resize(size);
     peeked_.resize(held + read_file(peeked_.data() + held, size - held));

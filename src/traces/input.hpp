@@ -60,6 +60,7 @@ class Input {
   std::unique_ptr<Gzip> gzip_;
   std::int64_t file_bytes_ = 0, first_byte_ = 0;
   std::string peeked_;
+  std::size_t taken_ = 0;  // of those
   bool allows_truncation_ = false;
 };
 
