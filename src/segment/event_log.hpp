@@ -109,4 +109,21 @@ class EventLog {
   Room<Slot> slots_;
 };
 
+[[gnu::always_inline]] inline void EventLog::push_back(const Event& event, std::uint32_t label) {
+  // Kinds come in no order that a branch could learn.
+  static constexpr auto kSlots = [] {
+    std::array<Slot, kMaxGroups> slots{};
+    for (std::uint32_t i = 0; i < slots.size(); ++i) slots[i] = slot_of(GroupKind::of(i / kGroupsPerKind), i);
+    return slots;
+  }();
+  const GroupKind kind{event.kind, (event.peer & -std::uint32_t{names_system(event.kind)}) != 0};
+  const std::size_t slot = kSlots[kind.code() * kGroupsPerKind + label % kGroupsPerKind];
+  Appender room = lend(1);
+  if (!room.has_room(slot)) room.places = make_room(slot);
+  room.put(0, slot, {event.label, event.peer, event.value});
+  *room.offsets = event.offset_ns;
+  room.complete(0, event.value != 0 ? 1 : 0);
+  commit(1);
+}
+
 }  // namespace holdup::segment

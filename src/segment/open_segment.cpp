@@ -95,16 +95,7 @@ void OpenSegment::clear() {
 }
 
 void OpenSegment::take_spare_room() {
-  if (events.size() == 0 && spare_room().capacity() > events.capacity()) std::swap(spare_room(), events);
-}
-
-void OpenSegment::add(Event event) {
-  take_spare_room();
-  event.offset_ns = latest_ = std::max(latest_, event.offset_ns);
-  const OpId op = event.label & -std::uint32_t{names_op(event.kind)};
-  const std::uint32_t label = event.label - op + localize(op);
-  localize(event.peer & -std::uint32_t{names_system(event.kind)});
-  events.push_back(event, label);
+  if (spare_room().capacity() > events.capacity()) std::swap(spare_room(), events);
 }
 
 // The long way, which gives kNoSlot only for an event that is not ordinary.
@@ -194,7 +185,7 @@ Cutter::Added OpenSegment::add_ordinary(std::span<const PackedEvent> packed, Nan
   batch.length = std::clamp<Nanos>(reading.until - start, 0, kSliceLength);
   batch.reading = reading;
   if (packed.empty() || !batch.is_in_time(packed.front())) return {};
-  take_spare_room();
+  if (events.size() == 0) take_spare_room();
   return with_best_instructions([&] {
     Cutter::Added added;
     for (std::size_t count = kBatchEvents; count == kBatchEvents && added.events < packed.size();

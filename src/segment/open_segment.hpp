@@ -41,4 +41,13 @@ class OpenSegment {
   Offset latest_ = 0;
 };
 
+[[gnu::always_inline]] inline void OpenSegment::add(Event event) {
+  if (events.size() == 0) take_spare_room();
+  event.offset_ns = latest_ = std::max(latest_, event.offset_ns);
+  const OpId op = event.label & -std::uint32_t{names_op(event.kind)};
+  const std::uint32_t label = event.label - op + localize(op);
+  localize(event.peer & -std::uint32_t{names_system(event.kind)});
+  events.push_back(event, label);
+}
+
 }  // namespace holdup::segment

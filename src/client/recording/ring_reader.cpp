@@ -157,9 +157,9 @@ void RingReader::take_ended_slices(const Stamping& stamping, Nanos complete_to) 
 void RingReader::take_until(std::uint64_t head, const Stamping& stamping, Nanos complete_to) {
   if (!std::ranges::is_sorted(relayed_, {}, &Record::time)) std::ranges::stable_sort(relayed_, {}, &Record::time);
   taken_offset_ = stamping.offset;
-  take_all({spill_room_.data(), std::exchange(spilled_, 0)}, stamping);
-  worker_.ring.drain(head, [&](std::span<const PackedRecord> records) { take_all(records, stamping); });
-  take_relayed(leaving() ? std::numeric_limits<Nanos>::max() : complete_to, stamping);
+  take_own({spill_room_.data(), std::exchange(spilled_, 0)}, stamping);
+  worker_.ring.drain(head, [&](std::span<const PackedRecord> records) { take_own(records, stamping); });
+  take_merged({}, leaving() ? std::numeric_limits<Nanos>::max() : complete_to, stamping);
   relayed_.erase(relayed_.begin(), relayed_.begin() + static_cast<std::ptrdiff_t>(std::exchange(next_relayed_, 0)));
 
   if (life_ == Worker::Life::ended) {
@@ -169,20 +169,44 @@ void RingReader::take_until(std::uint64_t head, const Stamping& stamping, Nanos 
   }
 }
 
+void RingReader::take_own(std::span<const PackedRecord> records, const Stamping& stamping) {
+  if (records.empty()) return;
+  take_merged(records, std::numeric_limits<Nanos>::min(), stamping);
+  overflowing_ = unpack_record(records.back(), worker_.origin).note == Record::Note::overflow;
+}
+
+void RingReader::take_merged(std::span<const PackedRecord> records, Nanos until, const Stamping& stamping) {
+  constexpr std::size_t kTogether = 512;
+  const Nanos origin = worker_.origin;
+  for (std::size_t count = kTogether; count == kTogether && next_relayed_ < relayed_.size();) {
+    thread_local segment::Room<PackedRecord> room;
+    const std::span merged = room.take(kTogether);
+    for (count = 0; count < kTogether && next_relayed_ < relayed_.size(); ++count) {
+      const Record& relayed = relayed_[next_relayed_];
+      if (relayed.time < (records.empty() ? until : records.front().time(origin))) {
+        merged[count] = pack_record(packable(relayed.time, origin) - origin, relayed);
+        ++next_relayed_;
+      } else if (records.empty()) {
+        break;
+      } else {
+        merged[count] = records.front();
+        records = records.subspan(1);
+      }
+    }
+    take_all(merged.first(count), stamping);
+  }
+  take_all(records, stamping);
+}
+
 void RingReader::take_all(std::span<const PackedRecord> records, const Stamping& stamping) {
   const segment::Cutter::Reading reading{worker_.origin + stamping.offset, stamping.limit + stamping.offset, operators_,
                                          stamping.live};
   for (; !records.empty(); records = records.subspan(1)) {
-    if (next_relayed_ == relayed_.size()) {
-      const auto [events, counted] = cutter_->add_ordinary(records, reading);
-      uncut_ += counted;
-      overflowing_ = overflowing_ && events == 0;
-      records = records.subspan(events);
-      if (records.empty()) return;
-    }
-    const Record record = unpack_record(records.front(), worker_.origin);
-    take_relayed(record.time, stamping);
-    take(record, stamping);
+    const auto [events, counted] = cutter_->add_ordinary(records, reading);
+    uncut_ += counted;
+    records = records.subspan(events);
+    if (records.empty()) return;
+    take(unpack_record(records.front(), worker_.origin), stamping);
   }
 }
 
@@ -192,15 +216,13 @@ inline void RingReader::take(const Record& record, const Stamping& stamping) {
   }
   const bool unknown_op = segment::names_op(record.kind) & (record.label >= operators_);
   const bool unknown_system = segment::names_system(record.kind) && record.peer >= operators_;
-  overflowing_ = false;
   uncut_ += segment::is_counted(record.kind);
   cutter_->add(stamping(record.time), record.kind, unknown_op ? 0 : record.label, unknown_system ? 0 : record.peer,
                record.value);
 }
 
 void RingReader::take_note(const Record& record, const Stamping& stamping) {
-  overflowing_ = record.note == Record::Note::overflow;
-  if (overflowing_) {
+  if (record.note == Record::Note::overflow) {
     return cutter_->add(stamping(record.time), Kind::lost, 0, 0, record.value + worker_.unreported.exchange(0));
   }
   if (record.note == Record::Note::backlog) {
@@ -214,14 +236,6 @@ void RingReader::take_note(const Record& record, const Stamping& stamping) {
 // Adds to the open gap what the ring dropped after its note was taken.
 void RingReader::report_overflow() {
   if (const std::uint64_t events = worker_.unreported.exchange(0)) cutter_->add(0, Kind::lost, 0, 0, events);
-}
-
-void RingReader::take_relayed(Nanos until, const Stamping& stamping) {
-  for (; next_relayed_ < relayed_.size() && relayed_[next_relayed_].time < until; ++next_relayed_) {
-    const Record& record = relayed_[next_relayed_];
-    uncut_ += segment::is_counted(record.kind);
-    cutter_->add(stamping(record.time), record.kind, record.label, record.peer, record.value);
-  }
 }
 
 }  // namespace holdup::client

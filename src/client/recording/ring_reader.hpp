@@ -66,10 +66,12 @@ class RingReader {
   void take_ended_slices(const Stamping& stamping, Nanos complete_to);
   // Takes the ring's records before `head` and the relayed ones before `complete_to`, and cuts up to there.
   void take_until(std::uint64_t head, const Stamping& stamping, Nanos complete_to);
+  void take_own(std::span<const PackedRecord> records, const Stamping& stamping);
+  // With the relayed records that come before any of these, or before `until`.
+  void take_merged(std::span<const PackedRecord> records, Nanos until, const Stamping& stamping);
   void take_all(std::span<const PackedRecord> records, const Stamping& stamping);
   void take(const Record& record, const Stamping& stamping);
   void take_note(const Record& record, const Stamping& stamping);
-  void take_relayed(Nanos until, const Stamping& stamping);
   void take_keys();
   void report_overflow();
   void tell_of_abandoned_life(const Stamping& stamping);
