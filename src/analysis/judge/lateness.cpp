@@ -10,7 +10,7 @@ constexpr Nanos kLastWords = 2 * kSliceLength;
 // Waits that begin further from the start of a silence are more often a coincidence than its effect.
 constexpr Nanos kSameMoment = 3 * kSliceLength;
 
-class Lateness : WaitGraph {
+class LateWaits : WaitGraph {
  public:
   using WaitGraph::WaitGraph;
 
@@ -54,7 +54,7 @@ class Lateness : WaitGraph {
 }  // namespace
 
 std::set<WorkerId> find_late(const Case& now, const Symptom& symptom) {
-  return now.seen.spec.late.empty() ? std::set<WorkerId>() : Lateness(now, symptom).find();
+  return now.seen.spec.late.empty() ? std::set<WorkerId>() : LateWaits(now, symptom).find();
 }
 
 }  // namespace holdup::analysis
