@@ -71,6 +71,20 @@ function incidentMarks(incidents, range, x, width) {
   });
 }
 
+const changesIn = ({periods = []} = {}, range) =>
+  periods.filter(({change, from}) => change && from >= range.from && from <= range.to);
+
+function changeMarks(changes, x, width) {
+  let taken = width;
+  return changes.toReversed().map(({change, from, workers, job_version: version}) => {
+    const text = {deploy: `deploy ${version}`, rescale: `rescale to ${workers}`}[change] || change;
+    const fits = x(from) + 4 + lengthOf(text) <= taken;
+    taken = x(from);
+    return svg("g", {class: "change"}, svg("title", {}, `${dated(from)}: ${text}`),
+      svg("path", {d: `M${x(from)} ${TOP}v${PLOT}`}), fits && svg("text", {x: x(from) + 4, y: TOP + 13}, text));
+  });
+}
+
 function chart({timeline, nearby, range, report, job, here}, width) {
   const x = window => Math.round((window - range.from) / (range.to + 1 - range.from) * width);
   const {buckets = [], kinds = []} = timeline || {};
@@ -95,6 +109,7 @@ function chart({timeline, nearby, range, report, job, here}, width) {
   blocks("culprit", buckets, x, bucket => [TOP + PLOT * (1 - blamed(bucket)), PLOT * blamed(bucket)]),
   blocks("partial", buckets, x, bucket => [TOP + PLOT + 2, bucket.partial + bucket.unknown > 0 ? STRIP : 0]),
   svg("g", {}, incidentMarks(nearby, range, x, width)),
+  svg("g", {}, changeMarks(changesIn(timeline, range), x, width)),
   svg("g", {}, ticks(range, x, width)),
   svg("path", {class: "cursor", d: `M${cursor} ${TOP - 2}v${PLOT + STRIP + 4}`}));
 }
@@ -107,7 +122,8 @@ export function timelineCard(view, width) {
     heading("What the critical path was made of", "each second’s shares", !view.fromFile && choices("Span", spans)),
     chart(view, width),
     html("div", {class: "heading"},
-      legend([["culprit", "the culprit"], ...seen, ["partial", "partial report"], ["absent", "no report"]]),
+      legend([["culprit", "the culprit"], ...seen, ["partial", "partial report"], ["absent", "no report"],
+        ...changesIn(view.timeline, view.range).length > 0 ? [["change", "deploy, rescale or relaunch"]] : []]),
       html("span", {class: "muted hint"},
         view.timelineError ? view.timelineError.message : "Drag, or use ← → and End")),
   ];

@@ -44,6 +44,7 @@ void IncidentLog::add(const Summary& summary) {
   }
   row.harmed = harm_.add(summary);
   if (!summary.is_silent) last_heard_ = summary.window;
+  periods_.add(summary);
   latest_ = summary;
 }
 
@@ -103,6 +104,7 @@ bool IncidentLog::has_incident_across(WindowId window) const {
 
 void IncidentLog::forget_before(WindowId window) {
   if (rows_.empty() || rows_.front().window >= window) return;
+  periods_.forget_before(window);
   rows_.erase(rows_.begin(), std::ranges::lower_bound(rows_, window, {}, &Row::window));
   if (std::erase_if(entries_, [&](const Entry& one) { return one.incident.windows.to < window; }) == 0) return;
   std::erase_if(keys_,
@@ -117,7 +119,7 @@ bool IncidentLog::shorten() {
 
 std::size_t IncidentLog::memory_bytes() const {
   constexpr std::size_t kIncidentBytes = 4 * kKiB;  // with two verdicts
-  return rows_.size() * sizeof(Row) + entries_.size() * kIncidentBytes;
+  return rows_.size() * sizeof(Row) + entries_.size() * kIncidentBytes + periods_.memory_bytes();
 }
 
 std::vector<Incident> IncidentLog::incidents(Windows range, std::size_t limit) const {
@@ -245,8 +247,12 @@ Json IncidentLog::timeline_json(Windows range, std::int64_t max_buckets) const {
     buckets.push_back(bucket_json(begin, next));
     begin = next;
   }
-  return {
-      {"from", range.from}, {"to", range.to}, {"step", step}, {"kinds", kPathKinds}, {"buckets", std::move(buckets)}};
+  return {{"from", range.from},
+          {"to", range.to},
+          {"step", step},
+          {"kinds", kPathKinds},
+          {"buckets", std::move(buckets)},
+          {"periods", periods_.json(range)}};
 }
 
 }  // namespace holdup::api

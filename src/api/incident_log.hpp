@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "api/harm.hpp"
+#include "api/periods.hpp"
 #include "api/windows.hpp"
 
 namespace holdup::api {
@@ -96,6 +97,7 @@ class IncidentLog {
   Json bucket_json(Rows::const_iterator begin, Rows::const_iterator end) const;
 
   Rows rows_;
+  Periods periods_;
   WindowId whole_from_ = 0;
   std::deque<Entry> entries_;                     // by serial, and so by first window
   std::unordered_map<std::string, Serial> keys_;  // by identifier, or else by generation, kind and culprit

@@ -102,6 +102,9 @@ Summary summarize(const std::string& report) {
       .kind = std::string(verdict["kind"].get_string().value()),
       .health = health_of(root),
   };
+  if (root["job_version"].is_string()) summary.job_version = root["job_version"].get_string().value();
+  if (const auto change = root["last_change"]; change.is_object() && change["windows_ago"].get_int64().value() == 0)
+    summary.change = change["kind"].get_string().value();
   summary.tells_of_missed = root["missed"].is_array();
   const std::optional<bool> terminated = terminated_if_down(root);
   summary.is_silent = summary.events == 0 && terminated == false;

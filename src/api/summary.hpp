@@ -75,6 +75,8 @@ struct Summary {
   bool is_lead = false;          // its finding is not confirmed. Engines before 6 had no leads
 
   std::vector<OperatorFigures> operators;  // not saved, as only the latest report's are wanted
+  std::string job_version;
+  std::string change;  // the kind of one that took place in this window
 
   // Whether it has a finding that has not been so since the job began.
   bool has_fault() const { return (is_finding(kind) && !standing) || (!second.empty() && second[0].has_fault()); }
@@ -89,7 +91,7 @@ struct Summary {
 
   MSGPACK_DEFINE(window, generation, workers, missing, events, complete, shares, kind, share, culprit, verdict, health,
                  is_silent, incident, standing, excess, lost_ms, second, restart_helps, tells_of_missed, is_lead,
-                 is_terminated)
+                 is_terminated, job_version, change)
 };
 
 // Throws if `report` is not one.

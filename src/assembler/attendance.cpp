@@ -67,6 +67,7 @@ class RollCall {
     list_undelivered();
     expire();
     count_generation();
+    name_version();
     list_lives();
     list_owed();
     finish();
@@ -112,13 +113,27 @@ class RollCall {
     }
   }
 
+  // That of most workers, and of the newer process in a tie. A process with none has no say.
+  void name_version() {
+    std::map<std::string_view, std::pair<std::size_t, Nanos>> support;
+    for (const auto& [id, known] : current().sources) {
+      if (!known.member || known.version.empty()) continue;
+      auto& [workers, began] = support[known.version];
+      workers += known.workers.size();
+      began = std::max(began, known.began);
+    }
+    const auto most = std::ranges::max_element(support, {}, [](const auto& entry) { return entry.second; });
+    if (most != support.end()) result_.spec.version = most->first;
+  }
+
   void admit(const Statement& statement) {
     auto run = std::ranges::find(runs(), statement.launch, &Run::launch);
     if (run == runs().end()) run = runs().insert(run, {.launch = statement.launch});
     if (run->sources.empty()) run->began = statement.began;
     run->sources[statement.source] = {.began = statement.began,
                                       .process = statement.process,
-                                      .heard_until = std::clamp<Nanos>(statement.began, 1, end_)};
+                                      .heard_until = std::clamp<Nanos>(statement.began, 1, end_),
+                                      .version = statement.version};
     showings_[statement.source].run = static_cast<std::size_t>(run - runs().begin());
   }
 

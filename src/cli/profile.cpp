@@ -4,12 +4,9 @@
 #include <iostream>
 
 #include "api/words.hpp"
-#include "cli/cluster.hpp"
-#include "cli/recording.hpp"
+#include "cli/report_reader.hpp"
 #include "cli/terminal.hpp"
 #include "cli/time_range.hpp"
-#include "traces/bundle.hpp"
-#include "traces/playback.hpp"
 
 namespace holdup::cli::profile_command {
 namespace {
@@ -25,14 +22,10 @@ struct Options {
 // Adds up the profiles of reports.
 class Folder {
  public:
-  // Returns the report's window.
-  WindowId add(std::string_view report) {
-    const auto is_needed = [](int depth, Json::parse_event_t event, const Json& name) {
-      return depth != 1 || event != Json::parse_event_t::key || name == "profile" || name == "window";
-    };
-    const Json fields = Json::parse(report, is_needed);
-    if (fields.contains("profile")) add_stacks(fields["profile"]);
-    return fields.at("window");
+  ReportReader reader() {
+    return {{"profile"}, [this](const Json& report) {
+              if (report.contains("profile")) add_stacks(report["profile"]);
+            }};
   }
 
   // Heaviest first, each with its milliseconds.
@@ -69,51 +62,26 @@ class Folder {
   std::map<std::string, double> milliseconds_;
 };
 
-void read_file(const std::string& path, Folder& folder) {
-  traces::Pool pool(0);
-  Recording recording(path, pool);
-  if (traces::Input* input = recording.bundle()) {
-    traces::BundleReader bundle(*input);
-    replay(bundle, pool, [&](const std::string& report, const std::string&) { folder.add(report); });
-  } else {
-    traces::Trace trace = recording.read_trace();
-    analyze(trace, "trace", pool, [&](const std::string& report) { folder.add(report); });
-  }
-}
-
 // Returns the exit code, which is an error if reports of the range that was asked for may be lacking.
 int read_cluster(const Options& options, Folder& folder) {
   Cluster cluster(options.cluster);
   const Json jobs = cluster.jobs();
   const Json job = Cluster::choose_job(jobs, options.job);
-  const std::string name = job.at("job");
-  api::Windows left = options.range.windows(cluster_time(jobs), job);
-  const bool is_cut_off = tell_if_cut_off(jobs, job, left);
-  if (job.value("aged_out", false)) throw Error(printable(api::all_aged_out(name)));
-  if (job.at("last").is_null()) throw Error(printable(fmt::format("job '{}' has no report yet", name)));
-  const api::Windows held{job.at("first"), job.at("last")};
-  if (!left.overlaps(held)) throw Error(printable(api::no_reports_then(name, held)));
-  if (!options.range.from.empty() && left.from < held.from)
+  api::Windows range = options.range.windows(cluster_time(jobs), job);
+  const bool is_cut_off = tell_if_cut_off(jobs, job, range);
+  const api::Windows held = reported_windows(job, range);
+  if (!options.range.from.empty() && range.from < held.from)
     std::cerr << "holdup: the job's reports begin at " << api::utc(held.from) << '\n';
-  left.to = std::min(left.to, held.to);
-  if (options.range.from.empty() && options.range.last.empty()) left.from = left.to + 1 - kDefaultWindows;
-  cluster.with_peer([&](const api::Client& peer) {
-    if (left.from > left.to) return;
-    std::string unread;
-    peer.stream(api::job_path(name, "reports") + range_query(left), Cluster::kPatience, [&](std::string_view part) {
-      for (std::size_t end = 0; (end = part.find('\n')) != part.npos; part.remove_prefix(end + 1))
-        left.from = folder.add(std::exchange(unread, {}).append(part.substr(0, end))) + 1;
-      unread += part;
-      return true;
-    });
-  });
+  range.to = std::min(range.to, held.to);
+  if (options.range.from.empty() && options.range.last.empty()) range.from = range.to + 1 - kDefaultWindows;
+  folder.reader().read(cluster, job.at("job"), range);
   return is_cut_off && options.range.given() ? kExitError : 0;
 }
 
 int run(const Options& options) {
   Folder folder;
   const int code = options.path.empty() ? read_cluster(options, folder) : 0;
-  if (!options.path.empty()) read_file(options.path, folder);
+  if (!options.path.empty()) folder.reader().read_file(options.path);
   print(folder.lines());
   return code;
 }

@@ -7,6 +7,7 @@
 
 #include "base/limits.hpp"
 #include "segment/envelope.hpp"
+#include "segment/names.hpp"
 
 namespace holdup::cluster {
 namespace {
@@ -26,6 +27,8 @@ wire::Statement read_statement(std::string_view packed) {
   if (statement.launch.run.size() > kMaxNameBytes) {
     throw Error(fmt::format("a job's run must have at most {} bytes", kMaxNameBytes));
   }
+  require_stated(statement.version.size() <= kMaxVersionBytes && segment::is_clean_name(statement.version),
+                 "its version is too long, or is not UTF-8");
   require_stated(statement.kind <= Kind::goodbye && statement.source != 0, "it has no kind or no source");
   require_stated(statement.window > 0 && statement.window < kLastStatedWindow, "its window is out of range");
   statement.unacknowledged_from = std::clamp<WindowId>(statement.unacknowledged_from, 1, statement.window);

@@ -16,15 +16,6 @@ namespace {
 constexpr std::size_t kWholeDepth = 48;
 constexpr std::size_t kKeptInnermost = 23;
 
-std::string clean_frame(std::string_view text) {
-  constexpr std::size_t kLongestCharacter = 4;
-  text.remove_prefix(text.size() - std::min(text.size(), kMaxStackFrameBytes + kLongestCharacter));
-  const std::string frame = clean_name(text);
-  std::size_t start = frame.size() - std::min(frame.size(), kMaxStackFrameBytes);
-  while ((static_cast<unsigned char>(frame[start]) & 0xC0U) == 0x80) ++start;
-  return frame.substr(start);
-}
-
 // Outermost first.
 std::vector<std::string_view> kept_frames(std::span<const std::string_view> frames, std::size_t own,
                                           std::uint32_t& own_depth) {
@@ -70,10 +61,10 @@ std::size_t check_frames(const Stack& stack) {
 }  // namespace
 
 Stack Stack::of(std::span<const std::string_view> frames, std::size_t own, std::string_view remote) {
-  Stack stack{.remote = clean_frame(remote)};
+  Stack stack{.remote = clean_end(remote, kMaxStackFrameBytes)};
   std::string last;
   for (const std::string_view given : kept_frames(frames, own < frames.size() ? own : 0, stack.own_depth)) {
-    std::string frame = clean_frame(given);
+    std::string frame = clean_end(given, kMaxStackFrameBytes);
     const std::size_t shared = std::ranges::mismatch(frame, last).in1 - frame.begin();
     stack.packed += {static_cast<char>(shared), static_cast<char>(frame.size() - shared)};
     stack.packed.append(frame, shared);

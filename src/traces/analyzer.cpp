@@ -34,8 +34,9 @@ std::uint32_t count_workers(const analysis::SealedWindow& window) {
 }  // namespace
 
 void check_window(const analysis::WindowSpec& spec, const analysis::WindowSpec* previous) {
-  if (spec.workers > kMaxWorkers || spec.job.size() > kMaxNameBytes || spec.earliest < 0 ||
-      spec.earliest > spec.window || spec.window >= window_at(std::numeric_limits<Nanos>::max() / 2)) {
+  if (spec.workers > kMaxWorkers || spec.job.size() > kMaxNameBytes || spec.version.size() > kMaxVersionBytes ||
+      spec.earliest < 0 || spec.earliest > spec.window ||
+      spec.window >= window_at(std::numeric_limits<Nanos>::max() / 2)) {
     throw Error("a window's description is out of range");
   }
   if (previous != nullptr &&

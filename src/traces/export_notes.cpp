@@ -7,7 +7,7 @@
 namespace holdup::analysis {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(WindowSpec, job, generation, workers, window, earliest, given_up,
                                                 unanalysed, refused, ended, silent, missed, stated, missed_from,
-                                                expired, refused_events, terminated, accepted, handed_over)
+                                                expired, refused_events, terminated, accepted, handed_over, version)
 }
 
 namespace holdup::traces {

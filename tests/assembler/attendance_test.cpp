@@ -290,6 +290,20 @@ TEST_F(Attend, OrMoreWorkersThanTheOldOne) {
   EXPECT_EQ(at(3).spec.generation, 2);
 }
 
+TEST_F(Attend, ARollingDeployChangesTheVersionOnceMostWorkersHaveIt) {
+  const auto start = [&](const char* version, std::vector<ScriptedLife> lives, int goodbye = kForEver) {
+    add({"a", 0}, std::move(lives), goodbye);
+    sources.back().version = version;
+  };
+  start("", {{0}, {1}, {2}});
+  start("v1", {{10, 0, 45}}, 45);
+  start("v1", {{11, 0, 75}}, 75);
+  start("v2", {{20, 25}});
+  start("v2", {{21, 55}});
+  for (int window = 0; window < 9; ++window) EXPECT_EQ(at(window).spec.version, window < 5 ? "v1" : "v2") << window;
+  EXPECT_EQ(at(8).spec.generation, 1);
+}
+
 TEST_F(Attend, AWindowThatARescaleSplitsGoesToTheLargerLaunch) {
   add({"a", 1}, {{0, 0, 13}}, 13);
   add({"b", 2}, {{0, 16, 33}, {1, 16, 33}}, 33);

@@ -29,6 +29,7 @@ struct ScriptedSource {
   wire::Launch launch;
   std::vector<ScriptedLife> lives;  // in order
   int goodbye = kForEver, killed = kForEver;
+  std::string version;
 
   int began() const { return lives.front().from; }
   Incarnation process() const { return static_cast<Incarnation>(id) * segment::kLivesInAProcess; }
@@ -54,6 +55,7 @@ struct ScriptedSource {
   wire::Statement state(wire::Statement::Kind kind, int window, int slice, int unacknowledged_from) const {
     wire::Statement statement{kind, id, launch, time_at(began()), process(), kFirstWindow + window};
     statement.unacknowledged_from = kFirstWindow + unacknowledged_from;
+    statement.version = version;
     statement.deadline = statement.window + wire::kHelloWindows;
     std::map<WorkerId, wire::Life> latest;
     for (const ScriptedLife& life : lives) {

@@ -67,6 +67,10 @@ std::vector<Blob> play(std::string_view steps) {
     if (step.kind >= kVitalStep) {
       segment::Vitals vitals = segment::one_sign(step.label % segment::kSigns.size(), Step::spread(step.value));
       vitals.frame = kOps.at(step.peer % kOps.size());
+      const std::array<std::string_view, 2> frames{vitals.frame, kOps.at(step.label % kOps.size())};
+      const std::int64_t records = step.value;
+      vitals.samples = {{segment::Stack::of(frames, step.peer, frames[1])},
+                        {{vitals.frame, records, {{std::string(frames[1]), records / 2}}}}};
       life->second->add_vitals(time, vitals);
       continue;
     }

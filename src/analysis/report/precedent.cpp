@@ -216,6 +216,14 @@ Relaunch relaunch_after(Report report, WindowId since, const Numbering& before, 
           .grew = after.size() >= before.size()};
 }
 
+Deployment deployment_in(Report report) {
+  const auto text = [](Report object, std::string_view key) { return std::string(field_or(object, key, ""sv)); };
+  Deployment deployment{text(report, "job_version")};
+  if (Report change; report["last_change"].get(change) == simdjson::SUCCESS)
+    deployment.last_change = {text(change, "kind"), text(change, "from"), text(change, "to"), change["windows_ago"]};
+  return deployment;
+}
+
 // `expected` are the workers that the new report has rows for in any case.
 Precedent read(Report report, const WindowSpec& spec, const Numbering& expected) {
   check_report_version(report["version"]);
@@ -227,6 +235,7 @@ Precedent read(Report report, const WindowSpec& spec, const Numbering& expected)
   if (spec.is_elastic() && !relaunched) precedent.numbering = expected.with(still_needed(past, before));
   renumber(before, precedent.numbering, past);
   const WindowId since = spec.window - report["window"].get_int64().value();
+  precedent.deployment = follow_deployment(deployment_in(report), spec, since, relaunched, before.size());
   if (!relaunched) {
     if (since != 1) break_off(past);
     return precedent;
@@ -252,7 +261,8 @@ void check_report_version(std::int64_t version) {
 }
 
 Precedent read_precedent(std::string_view report, const WindowSpec& spec, const Numbering& present) {
-  Precedent precedent{.numbering = spec.is_elastic() ? present.with(spec.silent) : Numbering::up_to(spec.workers)};
+  Precedent precedent{.numbering = spec.is_elastic() ? present.with(spec.silent) : Numbering::up_to(spec.workers),
+                      .deployment{spec.version}};
   try {
     simdjson::dom::parser parser;
     if (!report.empty()) precedent = read(parser.parse(report.data(), report.size()), spec, precedent.numbering);

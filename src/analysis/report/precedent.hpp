@@ -2,14 +2,16 @@
 #pragma once
 
 #include "analysis/judge/past.hpp"
+#include "analysis/report/changes.hpp"
 #include "analysis/report/json_writer.hpp"
 
 namespace holdup::analysis {
 
 struct Precedent {
   std::string digest;
-  Past past;            // with a member for each worker
-  Numbering numbering;  // of the new report's rows
+  Past past;              // with a member for each worker
+  Numbering numbering;    // of the new report's rows
+  Deployment deployment;  // as of the new window
 };
 
 // What is usual for the job outlives a gap in the windows and a restart. Of an engine whose past has another layout,

@@ -50,12 +50,14 @@ std::string compose(const Observation& seen, const Precedent& precedent, Verdict
   charge_silence(finding, now);
   const Blocked blocked = find_blocked(now, finding);
   const std::vector<Hop> chain = trace_chain(now, blocked, finding);
+  const Deployment deployment = with_scaling(precedent.deployment, now, verdict);
 
   JsonWriter json(kUsualReportBytes + kUsualRowBytes * seen.workers.size());
   json.open_object();
   write_heading(now, json);
+  write_deployment(deployment, json);
   json.tree("health", health_json(verdict));
-  json.tree("verdict", verdict_json(now, verdict, chain));
+  json.tree("verdict", with_beginning(verdict_json(now, verdict, chain), now, verdict, deployment.last_change));
   json.tree("explanation", explanation_json(now, verdict));
   write_path(now, blocked, chain, json);
   if (const Json profile = profile_json(now); !profile.is_null()) json.tree("profile", profile);

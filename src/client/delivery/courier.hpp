@@ -32,6 +32,7 @@ class Courier {
     std::function<void()> on_clock_jump;
     // Events are refused or set aside, for a reason that the job's user has to mend. It must not call the courier.
     std::function<void(const std::string& reason)> on_refusal;
+    std::string version;  // of the job's code
   };
 
   Courier(wire::Loop& loop, wire::Network& network, Options options);

@@ -14,8 +14,11 @@ Source& Sources::source_of(Incarnation incarnation, WindowId window) {
   };
   if (const auto known = std::ranges::find_if(all_, has_it); known != all_.end()) return *known;
   const wire::SourceId id = std::max<wire::SourceId>(random_(), 1);
-  const wire::Statement identity{
-      .source = id, .launch = launch_, .process = process, .first_window = all_.empty() ? window : 0};
+  const wire::Statement identity{.source = id,
+                                 .launch = launch_,
+                                 .process = process,
+                                 .first_window = all_.empty() ? window : 0,
+                                 .version = version_};
   return all_.emplace_back(identity, window, vouches_);
 }
 

@@ -14,8 +14,8 @@ namespace holdup::client {
 
 class Sources {
  public:
-  Sources(wire::Launch launch, std::function<std::uint64_t()> random)
-      : launch_(std::move(launch)), random_(std::move(random)) {}
+  Sources(wire::Launch launch, std::string version, std::function<std::uint64_t()> random)
+      : launch_(std::move(launch)), version_(std::move(version)), random_(std::move(random)) {}
   Sources(const Sources&) = delete;
 
   // As in Source.
@@ -44,6 +44,7 @@ class Sources {
   Source& source_of(Incarnation incarnation, WindowId window);
 
   wire::Launch launch_;
+  std::string version_;
   std::function<std::uint64_t()> random_;
   Vouches vouches_;
   std::list<Source> all_;  // oldest first

@@ -151,6 +151,7 @@ Shipper::Options Job::shipper_options(const holdup_options& options) {
   Shipper::Options result{{options.job, run_of(options), options.workers,
                            wire::cluster_addresses(text(options.cluster)), options.buffer_bytes},
                           options.paced_from_ns};
+  result.courier.version = segment::clean_end(from_environment("HOLDUP_VERSION", ""), kMaxVersionBytes);
   result.courier.on_refusal = [this](const std::string& reason) { notices_.tell(reason, reason); };
   result.before_round = [this] {
     if (is_terminating()) begin_exit(Clock::now() + kTerminationPatience, Exit::termination);
