@@ -118,5 +118,5 @@ def tolerance_lowered(bed: Bed) -> None:
 def split_job_loses_zones(bed: Bed) -> None:
     """With acknowledged windows still open."""
     for number in range(3):
-        wait_for(lambda: bed.peers[0].get("/api/v1/status").json()["jobs"][0]["shards"] > 1, "the job to be split")
+        wait_for(lambda: int(bed.peers[0].get("/api/v1/status").json()["jobs"][0]["shards"]) > 1, "a split")
         lose(bed, bed.zone_of(number))
