@@ -46,6 +46,9 @@ The recovery's rule for three, never to start two members whose logs are behind,
 The hard part was elsewhere. etcd takes one learner at a time, and a joiner must name exactly the present seats. Two members that restart together therefore take turns, and a
 learner whose peer has died loses its seat, or it would keep the other out for good.
 
+Going on from one log of five passed with etcd 3.4, and never finished with 3.5. There a joiner waits 6 s for each member that runs without a quorum, so the second joiner needed 12 s, and its round was
+cut short. Joiners now start 8 s apart, and the round waits as much longer.
+
 While the ledger grows, its roster has five members and etcd has three voters. A recovery in those seconds would start all three, which is unsafe only if one of them has also been given an old disk.
 Growing through a roster of four has the same gap. The manual says not to restore a backup then.
 
@@ -67,8 +70,8 @@ All are from one machine with other work on it.
 | a zone | 1.95, 2.36, 2.43 s | 1.98, 2.43, 2.43 s |
 | two of five | 2.01, 2.50, 2.55 s | 2.02, 2.52, 2.57 s |
 
-The first misses were not the cluster's. `holdup why` had begun on a peer that then froze, and waited 3 s for it. It now asks another after 0.7 s.
-The last two rows are from after that, with other seeds and on other cores.
+The first misses were not the cluster's. `holdup why` had begun on a peer that then froze, and waited 3 s for it. It was made to ask another after 0.7 s, and has since learnt to race them.
+The last two rows are from after the first change, with other seeds and on other cores.
 
 ## What the tests found
 

@@ -12,7 +12,9 @@ namespace {
 constexpr Nanos kStepTimeout = 10 * kSecond;
 constexpr std::uint64_t kFoundingTerm = 1;  // of the entries that name the founders, before any election
 constexpr int kTriesWithLatest = 2;         // before a plan that takes a risk is tried
-constexpr Nanos kTimeToListen = 500 * kMillisecond, kTimeToJoin = 2 * kSecond;
+constexpr Nanos kTimeToListen = 500 * kMillisecond;
+// From etcd 3.5 on, a member that joins waits 6 s for each that runs without a quorum.
+constexpr Nanos kTimeToJoin = 8 * kSecond;
 
 // A disk from another founding holds nothing of this ledger's.
 void discard_foreign_logs(std::vector<Candidate>& members) {
@@ -136,6 +138,7 @@ wire::Task<> start_enlisted(wire::Loop& loop, wire::Network& network, Release re
     ++started;
     co_await ask(network, member, release, kStepTimeout);
   }
+  if (members.size() > kLeastMembers) co_await wire::sleep(loop, kTimeToJoin);  // a round allows for only one such wait
 }
 
 }  // namespace

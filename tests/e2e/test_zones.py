@@ -94,7 +94,7 @@ def test_a_split_job_loses_a_holder(tmp_path: Path) -> None:
         survivor = cluster.peers[0]
         wait_for(lambda: any(each["shards"] > 1 for each in status(survivor)["jobs"]), "the job to be split")
         wait_for(lambda: len(survivor.reports("j")) > 4, "reports of split windows")
-        wait_for(lambda: status(survivor)["counters"]["pulls"] > 0, "a walk that pulls")
+        wait_for(lambda: int(status(survivor)["counters"]["pulls"]) > 0, "a walk that pulls")
         cluster.peers[4].kill()
         reports = reports_holding(survivor, "j", acknowledged(job))
         assert_whole_chain(reports)
