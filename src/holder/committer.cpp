@@ -144,6 +144,17 @@ std::optional<std::uint64_t> Committer::room_after(StreamId stream, std::size_t 
   return std::nullopt;
 }
 
+std::shared_ptr<const Nanos> Committer::begin_read() {
+  auto begun = std::make_shared<const Nanos>(context_.loop.now());
+  reads_.emplace_back(begun);
+  return begun;
+}
+
+Nanos Committer::read_delay() {
+  while (!reads_.empty() && reads_.front().expired()) reads_.pop_front();
+  return reads_.empty() ? 0 : context_.loop.now() - *reads_.front().lock();
+}
+
 Nanos Committer::delay() const {
   if (batches_.empty()) return 0;
   const auto sources = std::ranges::find(batches_, Origin::source, [](const auto& each) { return each->origin; });

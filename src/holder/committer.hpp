@@ -31,6 +31,10 @@ class Committer {
   std::optional<std::uint64_t> room_after(StreamId stream, std::size_t bytes, Claim claim);
   // How long the write under way has taken, or a source's oldest item has waited.
   Nanos delay() const;
+  // A read of the same disk counts as under way while this is held.
+  std::shared_ptr<const Nanos> begin_read();
+  // How long the oldest such read has taken so far.
+  Nanos read_delay();
 
  private:
   struct Batch {
@@ -55,7 +59,8 @@ class Committer {
   std::deque<std::shared_ptr<Batch>> batches_;  // the first is being written, or is about to be
   std::map<StreamId, SliceId> unpublished_from_;
   Nanos written_since_ = 0;
-  std::map<StreamId, Nanos> no_room_at_;  // when its sources were last turned away
+  std::map<StreamId, Nanos> no_room_at_;          // when its sources were last turned away
+  std::deque<std::weak_ptr<const Nanos>> reads_;  // when each began
   wire::Scope scope_;
 };
 

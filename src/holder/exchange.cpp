@@ -37,6 +37,12 @@ Exchange::Exchange(cluster::Context& context, store::SegmentStore& store, Commit
   context.router.on<cluster::ListSlice>([this](cluster::ListSlice request) { return list(request); });
 }
 
+template <class Work>
+wire::Task<std::invoke_result_t<Work>> Exchange::on_disk(Work work, StreamId stream) {
+  const std::shared_ptr<const Nanos> under_way = committer_.begin_read();
+  co_return co_await wire::offload(context_.loop, wire::Lane::disk, std::move(work), stream);
+}
+
 wire::Task<cluster::ListSlice::Reply> Exchange::list(cluster::ListSlice request) {
   cluster::ListSlice::Reply reply;
   for (const segment::Header& header : segments_in(store_, request.stream, request.slice))
@@ -56,7 +62,7 @@ wire::Task<cluster::Fetch::Reply> Exchange::serve(cluster::Fetch request) {
     reply.more = bytes >= kFetchBytes || store.usage().damaged != damaged;
     return reply;
   };
-  return wire::offload(context_.loop, wire::Lane::disk, std::move(read), stream);
+  return on_disk(std::move(read), stream);
 }
 
 std::vector<wire::Address> Exchange::likely_sources(const cluster::Fetch& wanted) const {
@@ -165,7 +171,7 @@ wire::Task<std::vector<Blob>> Exchange::load(cluster::SliceManifest manifest, bo
     const auto read = [&store = store_, stream = manifest.stream, slice = manifest.slice, keys] {
       return store.read(stream, slice, keys);
     };
-    own = co_await wire::offload(context_.loop, wire::Lane::disk, read, manifest.stream);
+    own = co_await on_disk(read, manifest.stream);
   }
   std::vector<Blob> segments = std::move(*own);
   if (segments.size() < manifest.keys.size()) {

@@ -27,6 +27,8 @@ class Exchange {
  private:
   using Found = std::map<segment::Key, Blob>;
 
+  template <class Work>
+  wire::Task<std::invoke_result_t<Work>> on_disk(Work work, StreamId stream);
   wire::Task<cluster::ListSlice::Reply> list(cluster::ListSlice request);
   wire::Task<cluster::Fetch::Reply> serve(cluster::Fetch request);
   wire::Task<cluster::Copy::Reply> copy_in_turn(cluster::Copy request);

@@ -5,7 +5,7 @@
 namespace holdup::holder {
 namespace {
 
-constexpr Nanos kSlowCommit = 500 * kMillisecond;
+constexpr Nanos kSlowDisk = 500 * kMillisecond;
 
 // The grace runs while a quorum takes segments. A holder that was away must not begin it again when another is lost.
 void catch_up(OpenStream& stream, const cluster::Poll& poll, const cluster::LedgerState& ledger) {
@@ -69,13 +69,14 @@ wire::Task<> Grace::count() {
     if (context_.mirror.loaded() && !is_fleet) streams_.follow_ledger();
     const WindowId open = context_.open_window();
     const Nanos now = context_.loop.now();
-    const bool slow_disk = context_.roll.own_health().slow_disk = committer_.delay() > kSlowCommit;
+    const bool slow_writes = committer_.delay() > kSlowDisk;
+    context_.roll.own_health().slow_disk = committer_.read_delay() > kSlowDisk || slow_writes;
     context_.roll.own_health().damaged = store_.usage().damaged;
 
     for (auto& [id, stream] : streams_) {
       if (!stream.record) continue;
       if (!is_fleet || open != stream.grace_begun_before) stream.count_senders(now);
-      if (slow_disk) stream.grace.fell_behind(now);
+      if (slow_writes) stream.grace.fell_behind(now);
       stream.grace.tick(now, open != 0 && context_.ledger().spans_end() >= open, open);
       for (auto& [number, window] : stream.windows) {
         if (window.grace_from) window.grace_withheld += stream.grace.withheld_from(number);

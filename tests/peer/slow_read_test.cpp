@@ -21,5 +21,19 @@ TEST_P(SlowRead, HoldsNoReportUpForLong) {
 
 INSTANTIATE_TEST_SUITE_P(, SlowRead, testing::Values(2, 5, 8));
 
+// All peers must fetch, so all are slow to answer, and only the one whose disk it is can tell why.
+TEST_F(Lives, ASlowReadIsPassedOverThoughNoPeerHoldsAWholeSlice) {
+  const wire::Launch run{"1", 3};
+  const std::map<wire::Address, Source*> cut_from{
+      {"a", &launch(run, {0})}, {"b", &launch(run, {1})}, {"c", &launch(run, {2})}};
+  at(3);
+  for (const auto& [peer, source] : cut_from) stage.fabric.cut(source->address(), peer);
+  at(6);
+  loop_of("c").read_delay = 6 * kSecond;
+  at(9);
+  loop_of("c").read_delay = 0;
+  for (int window = 5; window <= 10; ++window) EXPECT_LT(published_after(window), 3) << window;
+}
+
 }  // namespace
 }  // namespace holdup::peer
