@@ -166,6 +166,24 @@ TEST_F(Early, AnotherPeerTakesOverTheChainOfOneThatIsLost) {
   EXPECT_THAT(said_until(11), ElementsAre("slow_worker 2"));
 }
 
+TEST_F(Early, AGroupedJobHasAChainOnlyWhileSomebodyAsks) {
+  fleet_above = 0;
+  for (const char* address : {"a", "b", "c"}) start(address);
+  world.run_for(4 * kSecond);
+  fates[5].finishes = 1.5;
+  fates[2].slow_from = 12;
+  launch();
+  at(10);
+  const std::uint64_t unasked = total("windows_analysed_early");
+  at(14.5);
+  EXPECT_EQ(total("windows_analysed_early"), unasked);
+  EXPECT_THAT(said_until(16), ElementsAre("slow_worker 2"));
+  at(47);
+  const std::uint64_t asked = total("windows_analysed_early");
+  at(50);
+  EXPECT_EQ(total("windows_analysed_early"), asked);
+}
+
 TEST_F(Early, WorkIsGivenUpWhileReportsQueueForAnalysis) {
   fates[5].late_from = 0;
   fates[5].late_by = 1.5;

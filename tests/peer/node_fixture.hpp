@@ -34,7 +34,8 @@ class NodeFixture : public testing::Test {
                 .memory = test.memory,
                 .crash_file = test.crash_file,
                 .split = test.split,
-                .early_answers = test.early_answers},
+                .early_answers = test.early_answers,
+                .fleet_above = test.fleet_above},
                loop, network, router, ledger, segments, reports) {}
     ~Peer() { loop.stop(); }
 
@@ -94,12 +95,13 @@ class NodeFixture : public testing::Test {
     return condition();
   }
 
-  MemoryBudget memory;                      // of the peers that are started from now on
-  std::uint64_t segment_bytes = kGiB;       // likewise
-  std::filesystem::path crash_file;         // likewise
-  store::ReportStore::Retention retention;  // likewise
-  assembler::SplitRule split;               // likewise
-  bool early_answers = true;                // likewise
+  MemoryBudget memory;                          // of the peers that are started from now on
+  std::uint64_t segment_bytes = kGiB;           // likewise
+  std::filesystem::path crash_file;             // likewise
+  store::ReportStore::Retention retention;      // likewise
+  assembler::SplitRule split;                   // likewise
+  bool early_answers = true;                    // likewise
+  std::size_t fleet_above = Node::kFleetAbove;  // likewise
   sim::World world{1};
   sim::Fabric fabric{world};
   sim::LedgerServer server, other_server;
