@@ -25,8 +25,8 @@ TEST(Confirmation, ALeadComesFirstAndNeitherAdvisesNorRulesOutARestart) {
   }
 }
 
-TEST(Confirmation, OneWholeWindowOfGrossSlownessMakesALeadButAPartOfOneDoesNot) {
-  const Json whole = with_rank_3_slow_from(ms(8000)).play(9).back()["verdict"];
+TEST(Confirmation, FourFifthsOfAWindowOfGrossSlownessMakeALeadButLessDoesNot) {
+  const Json whole = with_rank_3_slow_from(ms(8150), ms(60)).play(9).back()["verdict"];
   EXPECT_EQ(whole["worker"], 3);
   EXPECT_EQ(whole["confirmed"], false);
   EXPECT_FALSE(with_rank_3_slow_from(ms(8300), ms(60)).play(9).back()["verdict"].contains("worker"));

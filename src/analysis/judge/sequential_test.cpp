@@ -106,17 +106,18 @@ Ratio cost_of_fellows(const Case& now, const std::vector<Finding>& suspects) {
   return fellows > 2 && 4 * fellows >= std::ranges::count_if(now.members, &Member::is_live) ? fresh : 0;
 }
 
-// A worker's records took over twice as long from the window's start to its end, and the job was slower for it. That
-// says as much as the parts of two windows do. A neighbour that takes its core, though, is often gone in a second.
+// A worker's records took over twice as long from the window's first fifth to its end, and the job was slower for it.
+// That says as much as the parts of two windows do. A neighbour that takes its core, though, is often gone in a second.
 bool was_gross_throughout(const Case& now, const Symptom& symptom, const Finding& suspect) {
   if (!is_newly_gross(suspect) || suspect.evidence.measure != "ns_per_record" || !symptom.is_slower() ||
       suspect.cause == Cause::cpu_contention)
     return false;
   // In any part of the window before or after the fault, it would have got through its events far faster.
   const WorkerFacts& worker = now.seen.workers.at(suspect.witness.first);
-  for (std::size_t i = 0; i < worker.slices.size(); i += 2) {
+  for (std::size_t i = 2; i < worker.slices.size(); i += 2) {
     const auto part_of = [&](std::int64_t WorkerSummary::*field) {
-      return ratio(worker.slices[i].*field + worker.slices[i + 1].*field, worker.total(field));
+      const auto fifth_from = [&](std::size_t at) { return worker.slices[at].*field + worker.slices[at + 1].*field; };
+      return ratio(fifth_from(i), worker.total(field) - fifth_from(0));
     };
     if (part_of(&WorkerSummary::events) >= times(part_of(&WorkerSummary::busy), kGross)) return false;
   }
