@@ -93,4 +93,4 @@ reported a given-up window only once the job had a generation.
 [Their causes](shedding-and-lost-calls.md) have an entry of their own.
 
 **Not mended: one slow read.** The seed that showed it now tells another story. With one peer's reads taking 4 s, no report of 60 scripted runs was over 2.3 s late, and `SlowRead.*` keeps three such
-runs. With that peer's writes slow as well and a source cut off from another peer, one was 5.7 s late.
+runs. With that peer's writes slow as well and a source cut off from another peer, one was 5.7 s late. It was [mended later](answer-times.md#one-slow-read).
