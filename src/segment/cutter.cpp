@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/limits.hpp"
+#include "base/prefetch.hpp"
 #include "segment/open_segment.hpp"
 
 namespace holdup::segment {
@@ -165,6 +166,9 @@ void Cutter::move_by(SliceId slices) {
 
 void Cutter::advance(Nanos time) { impl_->advance(time); }
 void Cutter::set_clock(Clock clock) { impl_->open.clock = clock; }
+void Cutter::prefetch() const {
+  holdup::prefetch({reinterpret_cast<const char*>(impl_.get()), sizeof(Impl)}, sizeof(Impl));
+}
 Nanos Cutter::open_since() const { return impl_->start; }
 std::uint64_t Cutter::dropped() const { return impl_->dropped; }
 

@@ -50,6 +50,8 @@ class Cutter {
   void move_by(SliceId slices);
   // It applies from the open slice on.
   void set_clock(Clock clock);
+  // Starts to bring what a cut needs into the cache.
+  void prefetch() const;
   // The start of the open slice.
   Nanos open_since() const;
   // How many events of the counted kinds did not fit in their segments, which show them as `lost`.

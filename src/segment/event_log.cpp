@@ -13,7 +13,7 @@ void EventLog::pop_back() {
 }
 
 void EventLog::clear() {
-  next_.fill(0);
+  std::ranges::fill(next_, 0);
   pages_.clear();
   size_ = 0;
 }

@@ -100,7 +100,7 @@ class EventLog {
 
   void reserve(std::size_t events);
 
-  std::array<Ticket, kNoSlot + 1> next_{};  // by slot
+  std::vector<Ticket> next_ = std::vector<Ticket>(kNoSlot + 1);  // by slot
   std::size_t size_ = 0, capacity_ = 0, page_capacity_ = 0;
   std::vector<Slot> pages_;
   Room<Detail> fields_;

@@ -59,6 +59,10 @@ std::size_t RingReader::observe() {
   advanced_to_ = worker_.advanced_to.load(std::memory_order_acquire);
   head_ = worker_.ring.head();
   operators_ = roster_.operator_count();
+  // With many workers, `drain` would miss the cache for each of these in turn.
+  for (const void* wanted :
+       std::initializer_list<const void*>{&worker_.ring[head_ - 1], &worker_.was_told, &worker_.keys, &worker_.paced})
+    __builtin_prefetch(wanted);
   return head_ - head_at_drain_;
 }
 
@@ -95,8 +99,6 @@ bool RingReader::drain(const Stamping& stamping, Nanos complete_to) {
   }
   head_at_drain_ = head_;
   if (life_ == Worker::Life::abandoned) tell_of_abandoned_life(stamping);
-  count_dropped(cutter_->dropped() - cutter_dropped_);
-  cutter_dropped_ = cutter_->dropped();
   if (leaving()) count_dropped(uncut_);
   return !leaving();
 }
@@ -141,7 +143,8 @@ void RingReader::take_ended_slices(const Stamping& stamping, Nanos complete_to) 
   const SliceId open = slice_at(stamping(waiting.empty() ? complete_to : std::max(complete_to, time_of(head_ - 1))));
   if (open <= cut_to_) return;
   cut_to_ = open;
-  // The search's first probes and the first records to be taken miss the cache together, and not in turn.
+  // The cutter, the search's first probes and the first records to be taken miss the cache together, and not in turn.
+  cutter_->prefetch();
   constexpr std::uint64_t kProbes = 16, kFirstRecords = 64;
   const std::uint64_t count = waiting.size();
   for (std::uint64_t probe = 1; probe < kProbes; ++probe)
@@ -167,6 +170,8 @@ void RingReader::take_until(std::uint64_t head, const Stamping& stamping, Nanos 
   } else {
     cutter_->advance(stamping(complete_to));
   }
+  count_dropped(cutter_->dropped() - cutter_dropped_);
+  cutter_dropped_ = cutter_->dropped();
 }
 
 void RingReader::take_own(std::span<const PackedRecord> records, const Stamping& stamping) {
