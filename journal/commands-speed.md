@@ -1,6 +1,39 @@
-The work that this entry describes is not in the product.
-
 # The speed of the commands
+
+The first part of this entry is about today's commands. [The second](#the-first-trial) is an earlier trial on 0.3.0, from which much was taken.
+
+| seconds, single runs on two cores of a saturated virtual machine | 5d27c27 | now | goal |
+|---|---|---|---|
+| `reports`, an hour of 1,000 workers | 15 (an earlier run) | 0.9 | 2 |
+| rebuilding a day's index | 54 (an earlier run) | 8, scaled from 2.1 for 22,400 reports | 10 |
+| Perfetto, two of 1,000 small workers for 32 s | 4.0 | 0.4 | 1 |
+| the same from a file | 1.8 | 0.5 | |
+| Perfetto, refused | 2.8 | 0.25 | |
+| `analyze` of that job, one thread | 7.5 | 4.6 | |
+| four threads, on eight busy cores | 8.5 (an earlier run) | **3.3**, 2.8, 2.9 | 3 |
+
+## Outlines
+
+A report of 1,000 workers is 210 KB, and 59 KB compressed. A list of reports and the index need only the 10 KB before the rows of workers, and the number of those rows. Decompressing a day is 18 GB, or about 15 s, so no quicker parser could meet the goal.
+
+| option | verdict |
+|---|---|
+| Parse with simdjson, and skip the rows (the trial) | 1 ms a report, which is 3.6 s an hour. The index already did so. |
+| Rebuild on several threads | No. It takes the CPU from the analysis just after a restart. |
+| Store a summary beside each report | No. It puts a format for views into the ledger. |
+| End a Zstandard block where the rows begin, and add a skippable frame with that place and the number of rows | Built. The bytes are still an ordinary frame, so nothing else changes. It costs a scan of each large report as it is published, which was not timed. |
+
+A report of an earlier release has no such frame, and is decompressed whole. So is one with silent workers, for the index, since only its rows tell whether any worker still runs. `reports --json` takes 2.5 s for the hour's 750 MB.
+
+With outlines, 22,400 reports took 2.6 and 3.2 s. A twelfth of that was `ZSTD_createDCtx`, which runs `cpuid`, and that leaves the virtual machine. Keeping one context gave 2.1 s, in a run that also polled less often.
+
+## What was taken from the trial
+
+Taken were `show=` with the client's count, the gathering of small records, Perfetto's own writer of text, and reports written beside the next batch. The mapped bundle was not: it needs a signal handler, and a warm copy was as good.
+A plain file is instead read 16 KiB ahead, which took the Perfetto export from a file from 1.1 to 0.5 s. The quicker JSON Lines were not ported, and that export still takes 6 s for 36M events.
+The profile of `analyze` is flat, with no function above 5%. Four threads give under twice the speed of one, as reading, freeing and judging are serial.
+
+# The first trial
 
 **Problem.** On a minute of 1,000 small workers, a Perfetto export of two of them took longer than the whole bundle, and nearly as long to be refused.
 And once the engine decoded only where a path goes, reading a bundle was no longer a small part of `analyze`.
