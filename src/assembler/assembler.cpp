@@ -15,9 +15,9 @@ constexpr Nanos kClaimLapsesAfter = 10 * kSecond;
 constexpr Nanos kCheckEvery = 100 * kMillisecond;
 // By then a window's watermarks are in as a rule, so one poll is enough. A fleet cannot afford several for each job.
 constexpr Nanos kGroupsPollAfter = 90 * kMillisecond;
-// A job's windows are analysed side by side, as far as their decoded slices fit in the peers' memory.
+// A job's windows are analysed side by side, as far as their segments fit in the peers' memory.
 constexpr int kLeastWindowsAtOnce = 2, kWindowsAtOnce = 8;
-constexpr std::uint64_t kEventsAtOncePerPeer = 64'000'000;
+constexpr std::uint64_t kEventsAtOncePerPeer = 192'000'000;
 
 }  // namespace
 

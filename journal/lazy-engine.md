@@ -1,6 +1,6 @@
-The work that this entry describes is not in the product.
-
 # The lazy engine
+
+It was first built on 0.3.0, and the sections up to [the port](#the-port) describe that work and its measurements.
 
 ## The problem
 
@@ -142,3 +142,52 @@ the standing slow way is named, and the straggler is only a note. At 100 workers
 is the judge and not the sample. Neither shape is in the random jobs' grammar at this width, and nothing ran them after the judge was replaced.
 
 256 jobs that each get a straggler in the same second were reported 15 to 21 s late, on 6.7 cores. Each incident is pinned, and I suspect that, but did not show it. 0.3.0 was not run on that load.
+
+## The port
+
+The engine was merged three ways onto a tree that had since gained a new judge, elastic jobs, tasks, results and named waits. All times below are from a machine at a load average of 40 to 200, so only neighbours compare.
+
+- **Elastic jobs.** Summaries and blocks hold workers' numbers. A timeline translates its summary when it opens, and a group's peers when it decodes them.
+- **Tasks, results and named waits** moved into the source's summary. The peer only trims the tasks to a worker's share.
+- **Memory.** The bounds that the first build lacked are back: charges are added up one worker at a time, and a question's decoded groups are freed when it throws. Groups come from an arena, so an allowance counts them under sanitizers too.
+- **A walk now waits for memory like any question.** It used to be let in at once with a quarter of the peak, as the survey had already decoded everything. Now the walk is the step that decodes.
+- **A large slice is freed with its report**, unless its job has lately looked far back. It used to stay 1.5 s longer, which is 200 MB of the cluster at 400 workers by reckoning. I did not measure that alone.
+
+### Accuracy
+
+| check | before | after |
+|---|---|---|
+| 500 mixed random jobs from seed 7310000, declared and again elastic | 98.0% and 97.8% right | every table identical |
+| The declared ones with every slice sampled, by a one-line change to `slice.cpp` | 98.0%; 31 wrong machines; 47 false windows | 98.1%; 31; 47 |
+| The recorded traces, with model-labelled answers | 2,085 of 2,098 right, 4 wrong | the same |
+
+Random jobs are too small to be sampled unless forced, so the first row shows only that the port changed nothing else. `sampling_bench` has the large jobs. Each cell is full matching, and then sampled:
+
+| seeds | jobs | faults found | right windows | wrong windows |
+|---|---|---|---|---|
+| from 1000, up to 128 busy or 1,024 sparse workers | 50 | 38, 39 | 202, 202 | 0, 0 |
+| from 2000, up to 400 or 3,200 | 24 | 17, 18 | 105, 98 | 0, 0 |
+| ten of training from 4000, up to 1,024 ranks, with the bound on hops below | 10 | 5, 5 | 79, 79 | 0, 0 |
+
+In the second row three training jobs differed by 10 to 15 windows in when the fault was first named, one sooner and two later. I suspected the 128 starts. A little later, with a newer judge and load, the two were the same in full and with 1,024 starts, and the
+one that I looked into was the same with 128 too. Its straggler held 88% of the path for seven windows before either way named it. So I take the difference for the judge's threshold in long steps, but did not prove that.
+
+The two hard cases above still have no right answer in three windows, and the eager engine has none either under this judge.
+
+### Following the bottleneck
+
+| change | where it shows | before | after |
+|---|---|---|---|
+| Totals in one pass with reused memory, and timelines opened only when wanted | 4,000 workers: survey and walk, ns an event | 10.6 and 2.4 | 8.2 and 0.6 |
+| The same | 400 workers | 2.0 and 0.3 | 1.9 and 0.4 |
+| Members of collectives listed by group in the survey, not by group and seq in each walk | training, 2,048 ranks: the walk | 5.1 | 3.1 |
+| An audit of a large running job covers about 131,072 messages, not 32 receivers | 400 workers with 1 s of backlog: the audit | 17 to 20 | 5.3 |
+| At most 8,192 counted hops in a sampled slice | training, 16,384 ranks: the walk | 8.5 to 9.2, or 3 s a window | 0.5 |
+
+The last two were not in any healthy benchmark. An audit decodes a block for every message to its receivers, so it cost more than the whole eager engine, and just when a job was in trouble.
+The allowance of hops grew with the job, so at 16,384 ranks nothing was thinned: 128 paths each went through every collective of their group, in ten slices one after another. A run on real machines found that, by falling 22 s behind.
+
+What is left at 4,000 workers is about 6 µs for each segment, spread evenly over reading its summary, its list of groups and its peers. In a live cluster the analysis threads are now a quarter to a third of the peers' CPU.
+
+**A wrong turn.** To lower the bound on memory I limited the decoded groups to 16 bytes for each event of the slice. A memory test then ran for ten minutes, presumably because one worker's groups were over the limit and were decoded again at every hop.
+The fixed limit of 96 MiB had the same cliff, only further out. The limit now grows by an eighth each time that it is reached.
