@@ -260,7 +260,13 @@ wire::Task<bool> Repair::replicate_retained(Pass& pass) {
   store::StreamWindow before{context_.ledger().spans_end() + 1, 0};
   std::deque<store::StreamWindow> next;
   std::size_t at_once = 1;
-  for (Nanos progress_at = context_.loop.now();;) {
+  Nanos progress_at = context_.loop.now();
+  const auto rest_since = [&](Nanos began) -> wire::Task<> {
+    const Nanos worked = context_.loop.now() - began;
+    co_await wire::sleep(context_.loop, std::max(worked, context_.rest_after(worked)));  // half of the time at most
+    progress_at = context_.loop.now();
+  };
+  for (;;) {
     const Nanos began = context_.loop.now();
     Replicated outcome = Replicated::failed;
     // Small windows of like age share their round trips and syncs.
@@ -272,9 +278,12 @@ wire::Task<bool> Repair::replicate_retained(Pass& pass) {
     if (!next.empty()) {
       const std::vector<Replicated> outcomes = co_await wire::gather(context_.loop, std::move(copies));
       if (std::ranges::count(outcomes, Replicated::failed) == 0) outcome = Replicated::fully;
-    } else if (const auto listed = co_await list_windows(context_, before)) {
-      if (listed->empty()) co_return true;
-      next.assign(listed->begin(), listed->end());
+    } else if (const auto listed = co_await list_windows(context_, before, pass.staying_only)) {
+      if (!listed->earliest) co_return true;
+      before = *listed->earliest;
+      next.assign(listed->doubtful.begin(), listed->doubtful.end());
+      pass.review(live_disks(context_, pass.staying_only));
+      co_await rest_since(began);
       continue;
     }
     pass.review(live_disks(context_, pass.staying_only));
@@ -283,12 +292,10 @@ wire::Task<bool> Repair::replicate_retained(Pass& pass) {
       co_await wire::sleep(context_.loop, kCheckEvery);
       continue;
     }
-    before = *std::prev(end);
     next.erase(next.begin(), end);
     const Nanos worked = context_.loop.now() - began;
     at_once = worked < kQuickStep ? std::min(2 * at_once, cluster::kJobsAtOnce) : (at_once + 1) / 2;
-    co_await wire::sleep(context_.loop, std::max(worked, context_.rest_after(worked)));  // half of the time at most
-    progress_at = context_.loop.now();
+    co_await rest_since(began);
   }
 }
 

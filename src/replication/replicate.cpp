@@ -4,20 +4,37 @@
 
 #include "assembler/stock.hpp"
 #include "replication/disks.hpp"
+#include "segment/envelope.hpp"
 
 namespace holdup::replication {
 namespace {
 
 using assembler::Stock;
-using cluster::ListWindows;
 using Listings = cluster::Replies<cluster::ListSegments>;
 
 // Copying a window up to this size is mostly waiting for syncs, which its slices share if they go side by side.
 constexpr std::uint64_t kSmallWindowEvents = 1'000'000;
 constexpr Nanos kListTimeout = 2 * kSecond;
 
-wire::Task<ListWindows::Reply> list_own_windows(const store::SegmentStore& store, store::StreamWindow before) {
-  co_return ListWindows::Reply{store.windows_before(before, ListWindows::kLimit)};
+// A window with a larger slice is not summarised, since a whole page of such would hold up the loop.
+constexpr std::size_t kMostSummarisedSegments = 160;
+
+std::optional<SummariseWindows::Summary> summarise(const store::SegmentStore& store, WindowId window, StreamId stream) {
+  SummariseWindows::Summary summary{.sheds = store.sheds(stream, first_slice(window))};
+  for (int i = 0; i < kSlicesPerWindow; ++i) {
+    std::vector<segment::Header> headers = store.list(stream, first_slice(window) + i).headers;
+    std::erase_if(headers, [](const segment::Header& header) { return segment::is_envelope(header.key); });
+    if (headers.size() > kMostSummarisedSegments) return std::nullopt;
+    if (!headers.empty())
+      summary.digests[i] = cluster::manifest_of(stream, first_slice(window) + i, headers).digest | 1U;
+  }
+  return summary;
+}
+
+wire::Task<SummariseWindows::Reply> list_own_windows(const store::SegmentStore& store, store::StreamWindow before) {
+  SummariseWindows::Reply reply{{store.windows_before(before, SummariseWindows::kLimit)}};
+  for (const auto& [window, stream] : reply.windows) reply.summaries.push_back(summarise(store, window, stream));
+  co_return reply;
 }
 
 struct Placement {
@@ -109,22 +126,47 @@ wire::Task<Replicated> replicate(cluster::Context& context, store::StreamWindow 
   co_return thin ? Replicated::thinly : Replicated::fully;
 }
 
-wire::Task<std::optional<std::vector<store::StreamWindow>>> list_windows(cluster::Context& context,
-                                                                         store::StreamWindow before) {
+WindowsPage page_of(const cluster::Replies<SummariseWindows>& replies, const std::set<wire::Address>& counted,
+                    const cluster::Redundancy& redundancy) {
+  // For each slice and digest, the peers whose copies count. A window with no summary has an entry with none.
+  using Copies = std::map<std::pair<int, std::uint64_t>, std::vector<wire::Address>>;
+  std::map<store::StreamWindow, Copies, std::greater<>> all;
+  for (const auto& [peer, reply] : replies) {
+    for (std::size_t w = 0; w < reply.windows.size(); ++w) {
+      Copies& copies = all[reply.windows[w]];
+      const auto summary = w < reply.summaries.size() ? reply.summaries[w] : std::nullopt;
+      if (!summary) copies.try_emplace({0, 0});
+      for (int i = 0; summary && i < kSlicesPerWindow; ++i) {
+        if (summary->digests[i] == 0) continue;
+        std::vector<wire::Address>& peers = copies[{i, summary->digests[i]}];
+        if (counted.contains(peer) && !summary->sheds) peers.push_back(peer);
+      }
+    }
+  }
+  while (all.size() > SummariseWindows::kLimit)
+    all.erase(std::prev(all.end()));  // there a peer's list may have been cut short
+  WindowsPage page;
+  for (const auto& [window, copies] : all) {
+    page.earliest = window;
+    if (!std::ranges::all_of(copies, [&](const auto& each) { return redundancy.enough(each.second); }))
+      page.doubtful.push_back(window);
+  }
+  return page;
+}
+
+wire::Task<std::optional<WindowsPage>> list_windows(cluster::Context& context, store::StreamWindow before,
+                                                    bool staying_only) {
   const std::set<wire::Address> peers = peers_of(live_disks(context));
-  const ListWindows request{{}, before};
-  const auto never = [](const cluster::Replies<ListWindows>&) { return false; };
-  const auto replies = co_await cluster::canvass<ListWindows>(context, peers, request, kListTimeout, never);
+  const SummariseWindows request{{{}, before}};
+  const auto never = [](const cluster::Replies<SummariseWindows>&) { return false; };
+  const auto replies = co_await cluster::canvass<SummariseWindows>(context, peers, request, kListTimeout, never);
   if (replies.size() < peers.size()) co_return std::nullopt;
-  std::set<store::StreamWindow, std::greater<>> all;
-  for (const auto& [peer, reply] : replies) all.insert(reply.windows.begin(), reply.windows.end());
-  std::vector<store::StreamWindow> latest(all.begin(), all.end());
-  latest.resize(std::min(latest.size(), ListWindows::kLimit));  // past that, a peer's list may have been cut short
-  co_return latest;
+  co_return page_of(replies, peers_of(live_disks(context, staying_only)), cluster::Redundancy(context.ledger()));
 }
 
 void serve_windows(cluster::Context& context, const store::SegmentStore& store) {
-  context.router.on<ListWindows>([&store](ListWindows request) { return list_own_windows(store, request.before); });
+  context.router.on<SummariseWindows>(
+      [&store](SummariseWindows request) { return list_own_windows(store, request.before); });
 }
 
 }  // namespace holdup::replication

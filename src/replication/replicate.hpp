@@ -22,10 +22,30 @@ struct Terms {
 // Sees that each of the window's segments that any live peer has is on enough that stay and do not shed it.
 wire::Task<Replicated> replicate(cluster::Context& context, store::StreamWindow window, Terms terms);
 
-// The latest of the windows before that one which any live peer has and that are not retired, latest first. None if
-// there are no more, and nothing if a peer does not answer.
-wire::Task<std::optional<std::vector<store::StreamWindow>>> list_windows(cluster::Context& context,
-                                                                         store::StreamWindow before);
+// The list, with a summary of each window that is not large.
+struct SummariseWindows : cluster::ListWindows {
+  struct Summary {
+    std::array<std::uint64_t, kSlicesPerWindow> digests{};  // of its segments in each slice; 0 if it has none
+    bool sheds = false;                                     // as in ListSegments
+    MSGPACK_DEFINE(digests, sheds)
+  };
+  struct Reply : cluster::ListWindows::Reply {
+    std::vector<std::optional<Summary>> summaries;
+    MSGPACK_DEFINE(windows, summaries)
+  };
+};
+
+// A stretch of the windows that any live peer has and that are not retired.
+struct WindowsPage {
+  std::vector<store::StreamWindow> doubtful;    // latest first; the others are known to have enough copies
+  std::optional<store::StreamWindow> earliest;  // of them all; nothing if there are no more
+};
+// A window has enough copies if, whatever any peer has of a slice, enough of the `counted` peers have just the same.
+WindowsPage page_of(const cluster::Replies<SummariseWindows>& replies, const std::set<wire::Address>& counted,
+                    const cluster::Redundancy& redundancy);
+// The stretch before that window. Nothing if a peer does not answer.
+wire::Task<std::optional<WindowsPage>> list_windows(cluster::Context& context, store::StreamWindow before,
+                                                    bool staying_only);
 // Answers other peers' `list_windows`. The store must outlive the router.
 void serve_windows(cluster::Context& context, const store::SegmentStore& store);
 
