@@ -46,14 +46,14 @@ std::int64_t recent_mean(const Case& now, Nanos horizon, std::vector<std::int64_
   return scale(sum, size, weights);
 }
 
-struct Change {
+struct Shift {
   Ratio factor = kOne;   // times the usual
   Ratio unusual = kOne;  // the same, or 1 if the past's range covers it
   std::int64_t usual = 0;
   Ratio beyond_worst = 0;  // times the highest of a past that has shown its range
 };
 
-std::optional<Change> against_past(const Case& now, Symptom& symptom, const std::string& name, std::int64_t value) {
+std::optional<Shift> against_past(const Case& now, Symptom& symptom, const std::string& name, std::int64_t value) {
   symptom.measures[name] = value;
   const auto series = now.before.job.series.find(name);
   if (series == now.before.job.series.end() || series->second.trusted < kLeastPast) return std::nullopt;
@@ -61,8 +61,8 @@ std::optional<Change> against_past(const Case& now, Symptom& symptom, const std:
   past.resize(std::min<std::size_t>(past.size(), series->second.trusted));
   const Ratio factor = ratio(value, std::max<std::int64_t>(1, median(past)));
   const bool covered = value >= quantile(past, percent(10)) && value <= quantile(past, percent(90));
-  return Change{factor, covered ? kOne : factor, median(past),
-                std::ssize(past) >= kTrustAfter ? ratio(value, std::ranges::max(past)) : 0};
+  return Shift{factor, covered ? kOne : factor, median(past),
+               std::ssize(past) >= kTrustAfter ? ratio(value, std::ranges::max(past)) : 0};
 }
 
 // The part of their time in which the job's sources were not waiting for input.
@@ -119,18 +119,18 @@ Nanos told_latency(const Case& now) {
 }
 
 // Latency is compared only in a job that has kept up. In any other it says where the queues are.
-std::optional<Change> measure_latency(const Case& now, bool may_be_told, Symptom& symptom) {
+std::optional<Shift> measure_latency(const Case& now, bool may_be_told, Symptom& symptom) {
   const PathFacts& path = now.seen.lanes[0];
-  std::optional<Change> change;
+  std::optional<Shift> change;
   // Where paths do not end, their length is only the window's.
   if (now.span == 1 && !now.has_gaps && path.votes > 0 && (path.length > 0 || !now.keeps_up)) {
     const Nanos length = scale(path.length, kMicrosecond, std::max(path.votes - path.carried, path.votes / 2));
-    const Change ended = against_past(now, symptom, "ended", now.keeps_up ? kOne : 0).value_or(Change());
+    const Shift ended = against_past(now, symptom, "ended", now.keeps_up ? kOne : 0).value_or(Shift());
     change = against_past(now, symptom, "latency", std::max(length, kMillisecond));
     if (ended.usual != kOne) change.reset();
   }
   const Nanos told = may_be_told && !never_kept_up(now) ? told_latency(now) : 0;
-  const std::optional<Change> as_told = told > 0 ? against_past(now, symptom, "told latency", told) : std::nullopt;
+  const std::optional<Shift> as_told = told > 0 ? against_past(now, symptom, "told latency", told) : std::nullopt;
   symptom.told_latency = as_told.has_value();
   return as_told ? as_told : change;
 }
@@ -168,9 +168,9 @@ void measure_speed(const Case& now, JobPast& past, Symptom& symptom) {
   if (in_lock_step && output_interval(now) > horizon) past.outputs.clear();
   symptom.told_results = past.counts_results && outputs_suffice;
   const Nanos at_work = std::max(recent_mean(now, horizon, past.at_work), times(kWindowLength, kLeastActive));
-  const Change engaged = against_past(now, symptom, "engaged", engagement(now)).value_or(Change());
+  const Shift engaged = against_past(now, symptom, "engaged", engagement(now)).value_or(Shift());
   const std::int64_t all_busy = recent_mean(now, horizon, past.busy);
-  const Change busy = all_busy < 0 ? Change() : against_past(now, symptom, "busy", all_busy).value_or(Change());
+  const Shift busy = all_busy < 0 ? Shift() : against_past(now, symptom, "busy", all_busy).value_or(Shift());
 
   const Ratio intake = intake_of_sources(now);
   // A worker that has no time to spare can be no busier, whatever befalls it.
@@ -194,7 +194,7 @@ void measure_speed(const Case& now, JobPast& past, Symptom& symptom) {
     if (!change || !pace || (symptom.told_results && slices == &past.messages)) continue;
     // Watermarks and buffers merge or not with the phase of their timers, though the same records go through.
     if (same_work && !symptom.told_results && change->factor < kFlatOut && change->factor >= kCollapsed)
-      change = pace = Change{.factor = std::min(intake, kOne)};
+      change = pace = Shift{.factor = std::min(intake, kOne)};
     symptom.throughput = std::min(symptom.throughput.value_or(kMaxAmount), change->factor);
     load = std::max(load, change->factor);
     // Less input leaves the sources idle, and the rest less busy.
@@ -211,7 +211,7 @@ void measure_speed(const Case& now, JobPast& past, Symptom& symptom) {
   }
   const Ratio lasting_load = std::min(load, std::exchange(past.load, load));
   Ratio later = 0, surely_later = 0;
-  if (const std::optional<Change> change = measure_latency(now, outputs_suffice, symptom)) {
+  if (const std::optional<Shift> change = measure_latency(now, outputs_suffice, symptom)) {
     symptom.latency = change->factor;
     symptom.strain = beyond(change->unusual, kOne);
     symptom.shortfall = std::max(symptom.shortfall, beyond(change->factor, kOne));
