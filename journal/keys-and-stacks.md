@@ -67,3 +67,24 @@ The library, and not the adapter, gives a sample its operator, from the events a
 
 It could be computed from segments on demand, with every sample. But segments last minutes in a large job, and reports a day. So each report has its own, of at most 48 stacks.
 Keeping the heaviest 48 would hide code that is spread over many stacks, so they are drawn at even steps through the path's time.
+
+## What it costs
+
+| where | without stacks | with them |
+|---|---|---|
+| peers at 60M events/s, on a quiet machine, one run each of `bench/load/run.py [-- --stacks]` | 0.47 cores | 0.51 |
+| peers at 9.6M events/s, on two cores of a busy one, alternately | 0.21, 0.18, 0.17 | 0.19, 0.19, 0.20 |
+| bytes for each event and copy, in those runs | 1.86 | 1.89 |
+
+Both sides had keys, which are about 100 bytes a second for a worker. A virtual worker runs about a third of the time, and only then is its stack kept.
+
+In one run of a Flink job that is limited by its CPUs, the thread that reads stacks took 0.39% of the TaskManagers' CPU time, the other samplers 0.20%, and the shipper 0.63%.
+That leaves out what the task's own thread does for events and keys. The job's throughput was not compared: two JVMs on this machine differ by more than the 2% that is allowed.
+That job's report grew by 7.6 KB of profile, to 20 KB.
+
+The estimates of memory in `cost.cpp` have no term for samples. A slice whose samples outgrow its estimate is left to the allowance, and no test has such a shape.
+
+## What went wrong
+
+In a Flink SQL join with 60% on one key, the share was given as 50%. The join's other input counts as records too, and a backlog may have been building before the subtask. That run also
+showed generated code as the job's own line, above the user's function, so a class with no source file is now passed over.

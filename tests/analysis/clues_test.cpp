@@ -132,7 +132,7 @@ TEST(Clues, SeveralKeysOnOneWorkerCanBeSpread) {
   const Json verdict = verdict_on_keys({{"de", 110}, {"fr", 100}, {"uk", 90}});
   EXPECT_EQ(verdict["keys"][2]["key"], "uk");
   EXPECT_EQ(verdict["more_workers_help"], true);
-  EXPECT_THAT(verdict["text"], HasSubstr("Its heaviest is key de"));
+  EXPECT_THAT(verdict["text"], HasSubstr("The heaviest key is key de"));
   EXPECT_EQ(verdict_on_keys({})["keys"], Json::array());
 }
 

@@ -45,7 +45,7 @@ Words with_keys(Words words, const Finding& finding) {
   }
   const HeavyKey& top = heavy.keys.front();
   const std::string key = top.text.empty() ? heavy.label(0) : "key " + top.text;
-  words.text += fmt::format(" Its heaviest is {}, with {} of its records and {} of the whole stage's.", key,
+  words.text += fmt::format(" The heaviest key is {}, with {} of the culprit's records and {} of the stage's.", key,
                             in_percent(top.worker_share), in_percent(top.share));
   const std::string rest = in_percent(kOne - top.worker_share);
   words.advice =

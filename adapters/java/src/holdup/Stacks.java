@@ -36,7 +36,7 @@ public final class Stacks<F> {
     final F described;
     final String name;
     final String file;
-    final String vendor;  // such as "com.acme.", or null in a class of the language or the engine
+    final String vendor;  // such as "com.acme.", or null in the language's, the engine's and generated classes
     final boolean telling;
     final boolean hidden;  // its name differs from one JVM to the next
     final Map<Long, String> frames = new HashMap<>();
@@ -48,7 +48,8 @@ public final class Stacks<F> {
       name = type + "." + method;
       file = Native.sourceFile(owner);
       telling = isTelling(type);
-      vendor = telling && !ENGINE.matcher(type).matches() ? VENDOR.matcher(type).replaceFirst("$1") : null;
+      final boolean written = telling && file != null && !ENGINE.matcher(type).matches();
+      vendor = written ? VENDOR.matcher(type).replaceFirst("$1") : null;
       hidden = type.contains("/");
     }
 
