@@ -36,7 +36,8 @@ Script sampled_ranks(const Code& code) {
     for (Nanos slice = 0; slice < kCluesWindows * kSecond; slice += kSliceLength) {
       int left = static_cast<int>(mix(id, slice + 1) % time_of(id, slice));
       for (const Place& place : code(id, slice >= kCluesChangeAt)) {
-        if ((left -= place.time) >= 0) continue;
+        left -= place.time;
+        if (left >= 0) continue;
         script[id].vitals[slice + mix(id, slice) % kSliceLength] = sample_at(place, mix(id, slice + 2));
         break;
       }

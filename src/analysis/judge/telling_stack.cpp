@@ -119,6 +119,7 @@ void learn_stacks(const Case& now, Verdict& verdict) {
     for (const SampledStack& stack : worker.samples.stacks) ++counts[stack.op];
   }
   std::vector<std::pair<int, OpId>> commonest;
+  commonest.reserve(counts.size());
   for (const auto& [op, count] : counts) commonest.emplace_back(-count, op);
   keep_first(commonest, kMostCallTrees, std::less());
 
