@@ -54,6 +54,8 @@ Eight cores cannot saturate twelve peers, so this compares a peer's CPU at the s
 - *Holders by rendezvous for each job* gave way to 60 groups, which let the ledger name all keepers in one small record.
 - *A fixed 6 s before a job's file is synced* broke the bound on the ledger's size when a disk hangs. The delay now grows with the jobs, by 20 ms each.
 - *A job's last report* was to go into the ledger whole if the job was known to have ended. That missed some.
+- *A dead peer stayed a keeper, with no stand-in,* until it was removed, and the status did not count keepers. An independent test lost four of seven peers in turn, each loss announced as survivable, and with them the reports of 4 jobs in 100.
+  The simulation had missed it, as its peers always come back.
 - *Repair copied one window at a time,* which fell behind in the simulation with only six jobs. Small windows are now copied side by side.
 - *Streams' numbers could collide:* among 2,000 jobs that start in one second, with a chance of about 12%. A key in the ledger now claims each.
 - *Compressing a job's reports together* shrinks one from 8.6 KB to 6.2, and was not built. Three quarters of a report is the judge's `state`, without which it has 2.1 KB. Only the newest state is needed to go on,

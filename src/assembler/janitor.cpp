@@ -85,7 +85,7 @@ Janitor::Transactions Janitor::expire_jobs() const {
   const cluster::Archived archived(context_);
   const auto bytes_of = [](const cluster::Job& job) {
     const store::Published* last = job.reports.empty() ? nullptr : job.reports.begin()->second.get();
-    return last == nullptr ? 0 : last->compressed_report.size() + last->manifest.size();
+    return last == nullptr ? 0 : last->job.size() + last->compressed_report.size() + last->manifest.size();
   };
   std::multimap<WindowId, const std::string*> finished;  // by head
   std::size_t bytes = 0;                                 // of their last reports

@@ -50,8 +50,10 @@ std::vector<std::size_t> Backfill::groups_to_join(const std::set<wire::Address>&
   std::vector<std::size_t> found;
   for (std::size_t i = 0; i < groups.size(); ++i) {
     if (!groups[i].is_followed_by(context_.self.peer) || groups[i].is_served_by(context_.self.peer)) continue;
+    const auto has_all = [&](const wire::Address& peer) { return have_all_reports(context_, {peer}, 0); };
     const auto is_unheard = [&, keepers = cluster::keepers(context_)](const wire::Address& peer) {
-      return keepers.contains(peer) && !live.contains(peer);
+      if (!keepers.contains(peer) || live.contains(peer)) return false;
+      return !needs_stand_in(context_, peer) || std::ranges::none_of(groups[i].serving, has_all);
     };
     if (std::ranges::none_of(groups[i].serving, is_unheard)) found.push_back(i);
   }

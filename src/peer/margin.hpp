@@ -12,8 +12,9 @@ struct Margin {
   bool operator==(const Margin&) const = default;
 };
 
-// Each failure must leave a quorum of every set of holders, and most of the ledger's members. A dead peer has lost its
-// seat where it can, but one that is live and unwell may hold slices, and so has used up one failure.
+// Each failure must leave a quorum of every set of holders, a keeper of every group, and most of the ledger's members.
+// A dead peer has lost its seat where it can, but one that is live and unwell may hold slices, and so has used up one
+// failure.
 inline Margin margin_of(const Status& status) {
   const auto lacks_pins = [](const PeerState& peer) { return !peer.pin_trouble.empty(); };
   if (!status.ready || status.repairing || std::ranges::any_of(status.peers, lacks_pins)) return {};
@@ -26,8 +27,13 @@ inline Margin margin_of(const Status& status) {
     };
     const auto holding = addresses_of(status, [&](const PeerState& peer) { return is_left(peer) && !peer.draining; });
     const int voters = count([&](const PeerState& peer) { return is_left(peer) && peer.ledger_member; });
-    const int spare_holders = redundancy.count(holding) - redundancy.copies();
-    return members == 0 ? spare_holders : std::min(spare_holders, voters - (members / 2 + 1));
+    int spare = redundancy.count(holding) - redundancy.copies();
+    const auto left = addresses_of(status, is_left);
+    for (const cluster::Keeping::Group& group : status.keeping->groups) {
+      const auto keeps = [&](const std::string& peer) { return group.is_served_by(peer); };
+      spare = std::min(spare, static_cast<int>(std::ranges::count_if(left, keeps)) - 1);
+    }
+    return members == 0 ? spare : std::min(spare, voters - (members / 2 + 1));
   };
   const int unwell = count([](const PeerState& peer) { return peer.live && !trouble(peer).empty(); });
   const auto may_lose_zone = [&](const PeerState& peer) { return spare_without_zone_of(peer.address) >= 0; };

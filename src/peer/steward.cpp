@@ -10,14 +10,21 @@ namespace holdup::peer {
 namespace {
 
 constexpr Nanos kStewardEvery = 500 * kMillisecond;
+// Longer than a restart takes.
+constexpr Nanos kStandInAfter = 30 * kSecond;
 
-// For each group. While too few peers stay for a full set, they all keep all.
-std::vector<std::vector<wire::Address>> wanted_keepers(const cluster::Context& context) {
+std::vector<wire::Address> staying_peers(const cluster::Context& context) {
   const cluster::LedgerState& ledger = context.ledger();
   std::vector<wire::Address> staying;
   for (const wire::Address& peer : cluster::keepers(context)) {
     if (ledger.peers.contains(peer) && ledger.peers.at(peer)->duty == cluster::Duty::active) staying.push_back(peer);
   }
+  return staying;
+}
+
+// For each group. While too few peers stay for a full set, they all keep all.
+std::vector<std::vector<wire::Address>> wanted_keepers(const cluster::LedgerState& ledger,
+                                                       const std::vector<wire::Address>& staying) {
   std::vector<std::vector<wire::Address>> wanted(wire::kGroups, staying);
   const assembler::Seating seating(ledger, staying);
   if (seating.seats().empty()) return wanted;
@@ -30,7 +37,32 @@ std::vector<std::vector<wire::Address>> wanted_keepers(const cluster::Context& c
   return wanted;
 }
 
+// A keeper that is away stays wanted, so the group ends no move, and lets no copy go, until it is back.
+std::vector<wire::Address> with_stand_ins(const cluster::Context& context, const cluster::Redundancy& redundancy,
+                                          const cluster::Keeping::Group& group, std::vector<wire::Address> wanted,
+                                          std::vector<wire::Address> candidates) {
+  const bool has_stand_ins = group.wanted.size() > wanted.size();  // this peer may have only just started
+  std::vector<wire::Address> present = wanted;
+  const auto is_away = [&](const wire::Address& peer) {
+    return has_stand_ins ? !context.roll.health(peer) : needs_stand_in(context, peer);
+  };
+  if (std::erase_if(present, is_away) == 0) return wanted;
+  std::erase_if(candidates, [&](const wire::Address& peer) { return std::ranges::binary_search(wanted, peer); });
+  std::ranges::stable_partition(candidates, [&](const wire::Address& peer) { return group.is_followed_by(peer); });
+  for (const wire::Address& peer : candidates) {
+    const bool is_there = context.roll.health(peer) || (group.is_followed_by(peer) && !needs_stand_in(context, peer));
+    const bool helps = is_there && redundancy.count(present) < redundancy.holders() && redundancy.adds(present, peer);
+    if (helps) present.push_back(peer);
+    if (helps || group.is_served_by(peer)) wanted.insert(std::ranges::upper_bound(wanted, peer), peer);
+  }
+  return wanted;
+}
+
 }  // namespace
+
+bool needs_stand_in(const cluster::Context& context, const wire::Address& peer) {
+  return !context.roll.health(peer) && context.roll.silent_for(peer) >= kStandInAfter;
+}
 
 bool have_all_reports(const cluster::Context& context, const std::vector<wire::Address>& peers,
                       ledger::Revision revision) {
@@ -55,14 +87,16 @@ cluster::Keeping Steward::next_keeping() const {
     const std::set<wire::Address> all = cluster::keepers(context_);
     keeping.groups.assign(wire::kGroups, {.serving = {all.begin(), all.end()}});
   }
-  std::vector<std::vector<wire::Address>> wanted = wanted_keepers(context_);
+  std::vector<wire::Address> staying = staying_peers(context_);
+  std::vector<std::vector<wire::Address>> wanted = wanted_keepers(ledger, staying);
   const cluster::Redundancy redundancy(ledger);
   const auto is_removed = [&](const wire::Address& peer) {
     return ledger.peers.at(peer)->duty == cluster::Duty::removed;
   };
   for (std::size_t i = 0; i < keeping.groups.size(); ++i) {
     cluster::Keeping::Group& group = keeping.groups[i];
-    group.wanted = std::move(wanted.at(i));
+    if (!staying.empty()) std::ranges::rotate(staying, staying.begin() + 1);  // all take turns to stand in
+    group.wanted = with_stand_ins(context_, redundancy, group, std::move(wanted.at(i)), staying);
     std::erase_if(group.serving, is_removed);
     if (group.serving != group.wanted && std::ranges::includes(group.serving, group.wanted) &&
         redundancy.enough(group.wanted) && have_all_reports(context_, group.wanted, 0)) {

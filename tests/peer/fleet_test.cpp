@@ -135,6 +135,22 @@ TEST_F(Fleet, GoesOnWithoutAReportWhoseEveryCopyIsLostButOnlyOnceAllPeersHaveSai
   EXPECT_THAT(oracle.reports("job0").at(lost + 1).published.report(), testing::HasSubstr(R"("previous":"")"));
 }
 
+TEST_F(Fleet, OthersStandInForKeepersThatStayAwayUntilThoseAreBack) {
+  for (const char* address : {"f", "g"}) add_peer(address);
+  ASSERT_TRUE(within(30, [&] { return oracle.keeping().names("f") && oracle.keeping().names("g") && healthy(); }));
+  const cluster::Keeping before = oracle.keeping();
+  const std::vector<wire::Address> first = keepers("job0");
+  for (const wire::Address& peer : first) {
+    const std::size_t count = keepers("job0").size();
+    peers.at(peer).kill();
+    peers.at(peer).disk.restore({});
+    ASSERT_TRUE(within(45, [&] { return keepers("job0").size() == count + 1 && !oracle.keeping().is_moving(); }));
+  }
+  for (const wire::Address& peer : first) peers.at(peer).start();
+  EXPECT_TRUE(within(60, [&] { return oracle.keeping().groups == before.groups && healthy(); }));
+  check_all();
+}
+
 TEST_F(Fleet, HistoryMovesToNewPeersWhileTheOthersStayReady) {
   for (const char* address : {"f", "g", "h"}) add_peer(address);
   EXPECT_TRUE(within(30, [&] {

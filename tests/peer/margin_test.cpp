@@ -44,6 +44,14 @@ TEST(Margin, EachDeadPeerCountsUnlessAnotherCanTakeItsPlace) {
   EXPECT_EQ(margin_without(six, {1, 2}), Margin{});
 }
 
+TEST(Margin, AFailureMustLeaveEachGroupOfAFleetAKeeper) {
+  Status status = status_in_zones("ABCabc");
+  const std::vector<std::string> keepers{"3", "4", "5"};
+  status.keeping = std::make_shared<cluster::Keeping>(cluster::Keeping{{{keepers, keepers}}});
+  EXPECT_EQ(margin_without(status, {3}), (Margin{1, true}));
+  EXPECT_EQ(margin_without(status, {3, 4}), Margin{});
+}
+
 TEST(Margin, NothingIsPromisedWhileCopiesAreRestoredOrAHolderIsUnwell) {
   Status status = status_in_zones("ABCabc");
   status.repairing = true;
