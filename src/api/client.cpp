@@ -114,8 +114,8 @@ std::string Client::get(const std::string& path, Patience patience, const std::s
 }
 
 Client::Headers Client::stream(const std::string& path, Patience patience, const Receiver& receiver,
-                               const Beginning& beginning) const {
-  return call(path, "", patience, receiver, beginning);
+                               const Beginning& beginning, const std::stop_token& stop) const {
+  return call(path, "", patience, receiver, beginning, stop);
 }
 
 std::string Client::post(const std::string& path, const Json& body, Patience patience) const {

@@ -36,8 +36,8 @@ class Client {
   // A `stop` hangs up at once.
   std::string get(const std::string& path, Patience patience, const std::stop_token& stop = {},
                   const Beginning& beginning = {}) const;
-  Headers stream(const std::string& path, Patience patience, const Receiver& receiver,
-                 const Beginning& beginning = {}) const;
+  Headers stream(const std::string& path, Patience patience, const Receiver& receiver, const Beginning& beginning = {},
+                 const std::stop_token& stop = {}) const;
   std::string post(const std::string& path, const Json& body, Patience patience) const;
 
  private:

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <future>
+#include <list>
 
 #include "api/client.hpp"
 #include "api/pushed_stream.hpp"
@@ -12,6 +13,8 @@ namespace {
 
 // Longer than a peer makes a reader wait for memory.
 constexpr std::chrono::seconds kRelayPatience{6};
+// A peer that is paused or cut off says nothing, so the next is asked too.
+constexpr std::chrono::milliseconds kAskNextKeeperAfter{300}, kWatchKeepersEvery{10};
 constexpr const char* kRelayedMark = "relayed";
 
 std::string relayed_path(const Request& request) {
@@ -22,33 +25,52 @@ std::string relayed_path(const Request& request) {
   return path;
 }
 
-Response relay_to(Client peer, std::string path, std::shared_ptr<void> slot) {
-  const auto begun = std::make_shared<std::promise<Client::Headers>>();
-  std::future<Client::Headers> headers = begun->get_future();
-  auto copy = [peer = std::move(peer), path = std::move(path), slot = std::move(slot),
-               begun](const traces::ByteSink& sink) {
-    bool has_begun = false;
-    const auto begin = [&](const Client::Headers& theirs) {
-      if (!std::exchange(has_begun, true)) begun->set_value(theirs);
-    };
-    const auto pass_on = [&](std::string_view part) {
-      sink(part);
-      return true;
-    };
-    try {
-      begin(peer.stream(path, kRelayPatience, pass_on, begin));
-    } catch (...) {
-      if (has_begun) throw;
-      begun->set_exception(std::current_exception());
-    }
-  };
-  Response response{.stream = pushed_stream(std::move(copy))};
-  for (const auto& [name, value] : headers.get()) {
-    if (name == "content-type") response.type = value;
-    if (name == "content-disposition" || name.starts_with("holdup-")) response.headers[name] = value;
+// A call to one keeper. Unless its response is taken, it hangs up when it is destroyed.
+class Attempt {
+ public:
+  Attempt(const Call& call, std::string keeper, std::shared_ptr<void> slot) : keeper_(std::move(keeper)) {
+    const auto begun = std::make_shared<std::promise<Client::Headers>>();
+    headers_ = begun->get_future();
+    stream_ = pushed_stream([peer = Client(keeper_, call.services.credentials), path = relayed_path(call.request),
+                             slot = std::move(slot), begun, stop = hang_up_.get_token()](const traces::ByteSink& sink) {
+      bool has_begun = false;
+      const auto begin = [&](const Client::Headers& theirs) {
+        if (!std::exchange(has_begun, true)) begun->set_value(theirs);
+      };
+      const auto pass_on = [&](std::string_view part) {
+        sink(part);
+        return true;
+      };
+      try {
+        begin(peer.stream(path, kRelayPatience, pass_on, begin, stop));
+      } catch (...) {
+        if (has_begun) throw;
+        begun->set_exception(std::current_exception());
+      }
+    });
   }
-  return response;
-}
+  ~Attempt() {
+    if (stream_) hang_up_.request_stop();
+  }
+
+  const std::string& keeper() const { return keeper_; }
+  bool await_briefly() const { return headers_.wait_for(kWatchKeepersEvery) == std::future_status::ready; }
+  Response take() {
+    Response response;
+    for (const auto& [name, value] : headers_.get()) {
+      if (name == "content-type") response.type = value;
+      if (name == "content-disposition" || name.starts_with("holdup-")) response.headers[name] = value;
+    }
+    response.stream = std::exchange(stream_, {});
+    return response;
+  }
+
+ private:
+  const std::string keeper_;
+  std::stop_source hang_up_;
+  std::future<Client::Headers> headers_;
+  Response::Stream stream_;
+};
 
 }  // namespace
 
@@ -73,14 +95,26 @@ Response relay(const Call& call) {
     throw Refusal(Code::unavailable, "the job's reports are moving to other peers");
   const std::shared_ptr<void> slot = call.services.relays.take();
   Refusal failure(Code::unavailable, fmt::format("no peer that keeps the reports of job '{}' answers", job));
-  for (const std::string& peer : servers_of(call.status, call.status.keeping->group_of(job))) {
+  const std::vector<std::string> keepers = servers_of(call.status, call.status.keeping->group_of(job));
+  std::list<Attempt> attempts;
+  std::chrono::steady_clock::time_point ask_next_at;
+  for (auto next = keepers.begin(); next != keepers.end() || !attempts.empty();) {
+    const auto now = std::chrono::steady_clock::now();
+    if (next != keepers.end() && (attempts.empty() || now >= ask_next_at)) {
+      attempts.emplace_front(call, *next++, slot);
+      ask_next_at = now + kAskNextKeeperAfter;
+    }
+    const auto answered = std::ranges::find_if(attempts, &Attempt::await_briefly);
+    if (answered == attempts.end()) continue;
+    const std::string& peer = answered->keeper();
     try {
-      return relay_to({peer, call.services.credentials}, relayed_path(call.request), slot);
+      return answered->take();
     } catch (const Refusal& refusal) {
       if (refusal.code < Code::too_many_requests && refusal.code != Code::unauthorized) throw;
       if (refusal.code != Code::unauthorized) failure = {refusal.code, fmt::format("{}: {}", peer, refusal.what())};
     } catch (const Unreachable&) {  // the next may answer
     }
+    attempts.erase(answered);
   }
   throw Refusal(failure);
 }
