@@ -109,6 +109,8 @@ def measure(options: argparse.Namespace, cluster: Cluster) -> Json:
     reports = max(sum(map(len, answers.values())), 1)
     figures |= {
         "cpu_ms_per_job_second": round(1000 * (figures["peer_cores"] + figures["etcd_cores"]) / options.jobs, 2),
+        "peers_ready_at_end": sum(status["ready"] for status in statuses),
+        "reports_published": sum(status["counters"]["reports_published"] for status in statuses),
         "analyses_per_report": round(sum(status["counters"]["windows_analysed"] for status in statuses) / reports, 2),
         "disk_bytes_per_report": sum(status["reports"]["bytes"] for status in statuses) // reports,
     }

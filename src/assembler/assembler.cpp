@@ -13,6 +13,8 @@ namespace {
 // Another peer may reach a holder that this one cannot, or not lose its call.
 constexpr Nanos kClaimLapsesAfter = 10 * kSecond;
 constexpr Nanos kCheckEvery = 100 * kMillisecond;
+// Only while a report could still be prompt is it worth watching another peer's job closely.
+constexpr Nanos kHurryFor = 3 * kSecond;
 // By then a window's watermarks are in as a rule, so one poll is enough. A fleet cannot afford several for each job.
 constexpr Nanos kGroupsPollAfter = 90 * kMillisecond;
 // A job's windows are analysed side by side, as far as their segments fit in the peers' memory.
@@ -113,14 +115,16 @@ void Assembler::start_work(const std::string& name, const cluster::Job& job) {
   const auto end = job.manifests.end();
   const Nanos unpublished_for = work.publish_stall.update(next == end ? 0 : next->first, now);
   work.claimed_at.erase(work.claimed_at.begin(), work.claimed_at.upper_bound(job.head));
-  work.elsewhere = std::max(due ? unsealed_for : 0, next != end ? unpublished_for : 0) < kWindowLength / 2 &&
+  const Nanos due_for = std::max(due ? unsealed_for : 0, next != end ? unpublished_for : 0);
+  work.elsewhere = (due_for < kWindowLength / 2 || due_for > kHurryFor || turns_.is_advancing(work.stream)) &&
                    turns_.is_for_another(work.stream, job.record->next) &&
                    (next == end || turns_.is_for_another(work.stream, next->first));
   if (!work.elsewhere && ((due && !work.sealing) || next != end)) waiting_.insert(waiting_.end(), name);
   std::uint64_t events = 0;
   for (int i = 0; i < kWindowsAtOnce && next != end; ++i, ++next) {
     events += next->second->events;
-    if (i >= kLeastWindowsAtOnce && events > kEventsAtOncePerPeer * context_.roll.responsive_peers().size()) break;
+    const bool may_be_many = i >= kLeastWindowsAtOnce && events > kEventsAtOncePerPeer;
+    if (may_be_many && events > kEventsAtOncePerPeer * context_.roll.responsive_peers().size()) break;
     const bool claimed = context_.roll.claimed({next->second->stream, next->first});
     if (claimed) work.claimed_at[next->first] = now;
     // A peer that is waiting for the holders has not stalled: another would only join the same queues.

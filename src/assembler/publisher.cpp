@@ -132,7 +132,10 @@ auto Publisher::compute(Step step) {
 
 bool Publisher::is_at_home() const {
   const cluster::Ref<wire::Span> span = context_.ledger().span_of(window_);
-  return span && span->group_of(manifest_->stream) && is_small(*manifest_) && spec_.unanalysed == Unanalysed::no &&
+  // The jobs that made the cluster a fleet began before it was one, and may be thousands.
+  const bool is_of_fleet =
+      span && (span->grouped ? span->group_of(manifest_->stream).has_value() : context_.ledger().keeping->is_fleet());
+  return is_of_fleet && is_small(*manifest_) && spec_.unanalysed == Unanalysed::no &&
          !context_.crashes.bars(manifest_->stream, window_ - 1);
 }
 

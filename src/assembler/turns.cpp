@@ -10,6 +10,8 @@ constexpr Nanos kStandInAfter = 700 * kMillisecond, kStandInLaterPerPiece = 20 *
 // Past the third in line, peers step in only when something is badly wrong, and still one at a time.
 constexpr Nanos kAnyoneAfter = 10 * kSecond;
 constexpr Nanos kReviewTurnsEvery = 50 * kMillisecond;
+// New turns cost a look at every job, and busy peers seem to come and go all the time.
+constexpr Nanos kTurnsLastPerJob = 500 * kMicrosecond;
 
 bool has_waited_enough(std::size_t rank, Nanos stalled_for, Nanos allowance) {
   return stalled_for >= static_cast<Nanos>(rank) * allowance + (rank < 3 ? 0 : kAnyoneAfter);
@@ -44,7 +46,9 @@ bool Turns::review() {
   for (const auto& [peer, record] : context_.ledger().peers) {
     if (record->duty != cluster::Duty::removed && context_.roll.able(peer)) able_.insert(peer);
   }
-  return able_ != before;
+  if (able_ == before) return false;
+  *reviewed_at_ += std::min(kTurnsLastPerJob * std::ssize(context_.ledger().jobs), kSecond);
+  return true;
 }
 
 std::size_t Turns::rank_among(const wire::Span& span, wire::GroupId group) const {

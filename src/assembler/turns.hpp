@@ -27,6 +27,9 @@ class Turns {
   bool review();
   // Another peer has sealed or published a window of this stream.
   void note_progress(StreamId stream) { progress_at_[stream % wire::kGroups] = context_.loop.now(); }
+  bool is_advancing(StreamId stream) const {
+    return context_.loop.now() < progress_at_[stream % wire::kGroups] + kWindowLength / 2;
+  }
   // Counts the groups and rotating jobs that are running. The more there are, the longer each waits for its turn.
   void count_work();
 
