@@ -45,6 +45,7 @@ struct Occupation {
 
 std::vector<Occupation> occupations_in(const Observation& seen) {
   std::vector<bool> is_outside;
+  is_outside.reserve(seen.ops.size());
   for (const std::string& op : seen.ops) is_outside.push_back(!split_op(op).system.empty());
   std::vector<Occupation> all(seen.workers.size());
   for (const WorkerId id : seen.ids()) {
