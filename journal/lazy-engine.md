@@ -168,6 +168,8 @@ Random jobs are too small to be sampled unless forced, so the first row shows on
 | from 1000, up to 128 busy or 1,024 sparse workers | 50 | 38, 39 | 202, 202 | 0, 0 |
 | from 2000, up to 400 or 3,200 | 24 | 17, 18 | 105, 98 | 0, 0 |
 | ten of training from 4000, up to 1,024 ranks, with the bound on hops below | 10 | 5, 5 | 79, 79 | 0, 0 |
+| the first four of those, with up to 6,400 ranks | 4 | 3, 3 | 48, 48 | 0, 0 |
+| from 3000, up to 160 or 1,280, with that bound | 30 | 25, 25 | 114, 115 | 0, 0 |
 
 In the second row three training jobs differed by 10 to 15 windows in when the fault was first named, one sooner and two later. I suspected the 128 starts. A little later, with a newer judge and load, the two were the same in full and with 1,024 starts, and the
 one that I looked into was the same with 128 too. Its straggler held 88% of the path for seven windows before either way named it. So I take the difference for the judge's threshold in long steps, but did not prove that.
