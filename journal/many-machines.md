@@ -23,3 +23,18 @@ That led to the pulling walk, the seal from flat lists, and a head start for the
 ## 2. Do those three changes suffice?
 
 The same peers, with eight cores for each machine of the load.
+
+**At `115e8294`.** These machines had AVX-512. The reports held exactly the events recorded in both runs, and no verdict was wrong.
+
+| load | whole reports | close to report, median and worst | the straggler was named after |
+|---|---|---|---|
+| stream, 327M events/s | 37 of 37 | 2.7 s, 4.4 s | 5.8 s |
+| training, 330M events/s while healthy; a peer lost power at 38 s | 71 of 71 | 13 s, 22 s | 27 s |
+
+The stream took 0.7 cores and 1.1 GB of each peer. Once its start was worked off, reports took 2.0 s: 0.35 s to seal, 0.6 s to ask, 0.5 s to add up and 0.45 s to judge.
+In training, each window with the step's collective of all hosts spent 2.4 to 3.9 s in its sequential rounds, and only about two windows were analysed at once.
+
+## 3. Does a real job on 400 machines get its answer within 3 s, also as a peer loses power?
+
+On one machine, 400 virtual workers with a TLS source each get reports in 0.25 s. That says nothing of real clocks, of 400 machines' own noise, or of how often one of them is accused in a healthy minute.
+The job needs 400 machines of one core, and three peers have four each.
