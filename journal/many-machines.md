@@ -38,3 +38,21 @@ In training, each window with the step's collective of all hosts spent 2.4 to 3.
 
 On one machine, 400 virtual workers with a TLS source each get reports in 0.25 s. That says nothing of real clocks, of 400 machines' own noise, or of how often one of them is accused in a healthy minute.
 The job needs 400 machines of one core, and three peers have four each.
+
+**At `4ee75dd4`**, for 200 s at 60.0M events/s with `--load 0.2`. All 12,008,721,587 events were acknowledged and reported, and every report was whole. Reports took 0.20 s at the median.
+Only the job's first six and its last took over 1 s, as those wait for the grace. A peer lost power at 154 s, in the fourth fault, and no report took over 1 s then. The first peer used 0.26 cores and 250 MB, and the library 1.4% of each worker's core.
+
+| fault | the job's latency | first named after | named for good after |
+|---|---|---|---|
+| a straggler of 3x | 1.1x | 2.3 s | 8.4 s |
+| a hot key of 4x | 1.3x | 10.3 s | never |
+| a link 200 ms slower | 1.5x | 2.6 s | 2.6 s |
+| a straggler of 3x | 1.1x | 2.2 s | 2.2 s |
+| a straggler of 2x | 1.0x | 5.1 s | 9.0 s |
+
+So the cluster met its goal, and the judge did in two faults of five. Machines that no fault had struck were leads in 11 of the 69 healthy windows. Each was losing 38 to 64% of its time to its host.
+None was confirmed, and no report advised a restart.
+
+The hot key was no suspect at all, though its worker had four times the records and 75% of the path. A rule excused any extra load while some instance of the operator was twice as slow as its like,
+since work may go to the least loaded. Among 400 noisy machines one nearly always is. The rule now excuses only as much load as slow workers have given up. That changed no total of 300 random jobs.
+The first straggler's lead lapsed for three windows in which a noisier machine held the path. That is not mended.

@@ -244,5 +244,16 @@ TEST(Verdict, UnknownWhenMostAreMissing) {
   expect_verdict(reports(script, 4)[3], {{"kind", "unknown"}});
 }
 
+TEST(DisplacedWork, ANoisyMachineThatKeepsItsShareDoesNotHideAHotKey) {
+  const auto work = [](WorkerId id, Nanos now) {
+    if (id == 3 && now >= ms(10'000)) return std::vector<Piece>{{"compute", ms(80), 400}};
+    const bool is_noisy = id == 4 && now >= ms(10'000);
+    const Nanos when_noisy = now % kSecond < ms(100) ? ms(85) : ms(45);  // so it is last now and then
+    return std::vector<Piece>{{"compute", is_noisy ? when_noisy : ms(20), 100}};
+  };
+  const std::vector<Json> all = Ranks{.work = work, .count = 24}.play(20);
+  EXPECT_THAT(answers(all, 13), testing::ElementsAre("slower skew 3"));
+}
+
 }  // namespace
 }  // namespace holdup::analysis

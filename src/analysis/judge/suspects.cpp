@@ -127,6 +127,31 @@ void set_side_by_side(const Case& now, std::vector<Finding>& suspects) {
   }
 }
 
+// Where work goes to the least loaded, a very slow worker's like get more, through no fault of theirs. But they get no
+// more than its share, and none if it keeps that. Among hundreds of machines, one is very slow in most windows.
+void excuse_displaced_work(const Past& next, WorkExcess& work) {
+  const auto load_of = [&](const std::string& op, WorkerId id) {
+    const Stage& stage = next.stages.at(op);
+    const auto instance = stage.instances.find(id);
+    const bool is_known = instance != stage.instances.end() && stage.usual_load() > 0;
+    return is_known ? ratio(instance->second.load, stage.usual_load()) : 0;
+  };
+  const auto is_lame = [](const Witness& worker) { return worker.finding && worker.slowness >= log_of(kOverdue); };
+  std::map<std::string, std::vector<WorkerId>> lame;
+  for (const Witness& worker : work.dearer) {
+    if (is_lame(worker)) lame[worker.finding->op].push_back(worker.id.first);
+  }
+  std::erase_if(work.more, [&](const Finding& more) {
+    const Ratio load = load_of(more.op, more.witness.first);
+    const Ratio typical = scale(load, more.evidence.typical, more.evidence.value);
+    const auto has_given_up = [&](WorkerId id) {
+      return more.evidence.like < 2 || times(load_of(more.op, id), kNotable) <= typical;
+    };
+    const std::int64_t shares = std::ranges::count_if(lame[more.op], has_given_up);
+    return shares > 0 && load <= (1 + shares) * kGross && !is_lame(work.dearer.at(more.witness.first));
+  });
+}
+
 }  // namespace
 
 std::vector<Finding> find_suspects(const Case& now, const Symptom& symptom, Past& next) {
@@ -135,14 +160,7 @@ std::vector<Finding> find_suspects(const Case& now, const Symptom& symptom, Past
   const std::vector<Witness> links = excess_in_links(now, work.dearer, next);
   if (now.mostly_missing()) return {};
   allow_for_newcomers(now, symptom, work.dearer, next);
-  // Where work goes to the least loaded, a very slow worker's like get more, through no fault of theirs.
-  std::set<std::string> lamed;
-  for (const Witness& worker : work.dearer) {
-    if (worker.finding && worker.slowness >= log_of(kOverdue)) lamed.insert(worker.finding->op);
-  }
-  std::erase_if(work.more, [&](const Finding& more) {
-    return lamed.contains(more.op) && work.dearer.at(more.witness.first).slowness < log_of(kOverdue);
-  });
+  excuse_displaced_work(next, work);
   std::vector<Finding> suspects = explain(now, work.dearer);
   if (now.has_past()) pool_standing(suspects);
   discount_old_flights(now, next, suspects);
