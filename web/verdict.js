@@ -140,7 +140,7 @@ const findingsTable = (title, findings) => html("div", {class: "findings"},
   ])));
 
 function caveats(report) {
-  const {missing, missed, given_up: givenUp, conflicts, verdict} = report;
+  const {missing, missed, given_up: givenUp, shed_ms: shedMs, conflicts, verdict} = report;
   const lost = lostProcesses(report);
   const listed = (reason, text) => {
     const workers = missing.filter(entry => entry.reason === reason).map(entry => entry.worker);
@@ -152,7 +152,9 @@ function caveats(report) {
     listed("silent", "Nothing came in time from"),
     lost.length > 0 && `${lost.length > 1 ? "Their processes are" : "The process is"} ${someOf(lost, 4)}.`,
     listed("refused", "Another launch of the job was refused as"),
-    listed("dropped", "Events were dropped by"),
+    shedMs
+      ? `holdup is overloaded, and shed ${shedMs} ms of this second.`
+      : listed("dropped", "Events were dropped by"),
     missed && `Earlier reports missed events of ${missed.length > 1 ? "workers" : "worker"} ${someOf(missed, 12)}.`,
     givenUp && "An operator gave up storage for this window, so events may be absent.",
     conflicts && `Two processes used the same worker number: ${someOf(conflicts)}.`,

@@ -153,8 +153,13 @@ int run(int argc, char** argv) {
       ->check(CLI::Range(0, 100))
       ->needs(jobs);
   app.add_flag("--elastic", random.elastic, "Call each job elastic, and give its workers sparse numbers")->needs(jobs);
+  CLI::Option* shed = app.add_option("--shed", random.shed,
+                                     "Shed this many slices of each window from the fourth on, as under overload")
+                          ->check(CLI::Range(0, kSlicesPerWindow - 1))
+                          ->needs(jobs);
   app.add_option("--program", random.program, "Grade this `holdup` program's verdicts, to compare two builds")
       ->check(CLI::ExistingFile)
+      ->excludes(shed)
       ->needs(jobs);
   app.add_option("--min-right", random.bounds.right, "Fail if fewer percent of the owed windows are right");
   app.add_option("--max-wrong", options.misaccusations, "Fail above this many wrong, stale or false windows")

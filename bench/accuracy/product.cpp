@@ -69,6 +69,20 @@ class Reader {
   Proofreader proofreader_;
 };
 
+void shed_slices(const Trial& trial, analysis::SealedWindow& window) {
+  constexpr WindowId kWholeWindows = 3;
+  if (window.spec.window < kFirstWindow + kWholeWindows) return;
+  window.spec.shed = trial.shed;
+  std::map<WorkerId, bool> ended;
+  for (std::vector<Blob>& segments : std::span(window.slices).first(trial.shed)) {
+    for (const Blob& bytes : std::exchange(segments, {})) {
+      const segment::Header header = segment::peek(bytes.view());
+      ended[header.key.worker] = header.final;
+    }
+  }
+  for (const auto& [worker, final] : ended) window.spec.shed_workers.push_back({.worker = worker, .ended = final});
+}
+
 // A field that must be absent is null.
 Json pattern(const Answer& answer) {
   Json fields = Json::object();
@@ -116,7 +130,9 @@ std::vector<Verdict> analyze(const Trial& trial) {
   record(trial, trace);
   traces::Pool pool(1);
   Reader reader(trial);
-  traces::analyze(trace, "accuracy", pool, [&](const std::string& line) { reader.read(line); });
+  traces::analyze(
+      trace, "accuracy", pool, [&](const std::string& line) { reader.read(line); },
+      std::bind_front(shed_slices, std::cref(trial)));
   return reader.finish();
 }
 

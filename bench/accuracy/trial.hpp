@@ -37,6 +37,7 @@ struct Trial {
   std::vector<Truth> truths;
   WindowId windows = 0;
   WindowId slack = 0;    // how far wrong clocks may move a window
+  int shed = 0;          // slices, once the job has run for a few windows
   bool elastic = false;  // the product is told so, and gets the numbers of sparse_numbers.hpp
 };
 

@@ -23,6 +23,7 @@ constexpr std::array<std::string_view, 6> kParts{"survey", "look-up", "audit", "
 struct Run {
   std::array<double, kParts.size()> cpu_ns{};
   std::string reports;
+  std::vector<double> report_ms;
   nlohmann::json verdict;  // the last
 
   double total_ns() const { return std::reduce(cpu_ns.begin(), cpu_ns.end()); }
@@ -50,6 +51,7 @@ Run time_run(Recording& recording, const analysis::WindowSpec& spec, WindowId en
   const std::vector<std::string> reports = analyse(recording, spec, end, matching, [&](std::string_view step) {
     const double before_ns = std::exchange(clock_ns, cpu_ns());
     run.cpu_ns.at(part_of(step)) += clock_ns - before_ns;
+    if (step == kReporting) run.report_ms.push_back((clock_ns - before_ns) / 1e6);
   });
   for (const std::string& report : reports) run.reports += report;
   run.verdict = nlohmann::json::parse(reports.back()).at("verdict");
@@ -59,7 +61,7 @@ Run time_run(Recording& recording, const analysis::WindowSpec& spec, WindowId en
 int bench(int argc, char** argv) {
   synth::Settings settings{.workers = 400, .rate = 150'000};
   synth::Scenario scenario{.seed = static_cast<std::uint64_t>(std::time(nullptr))};
-  int repeats = 5, backlog_s = 0, between_halves_ms = 0;
+  int repeats = 5, backlog_s = 0, between_halves_ms = 0, silent = 0;
   int windows = 3;  // a fault that is there from the start is named in the third
   bool elastic = false, churn = false, full = false;
   CLI::App app("Times the analysis engine on the virtual synthetic job");
@@ -68,6 +70,7 @@ int bench(int argc, char** argv) {
   app.add_option("--seed", scenario.seed);
   app.add_option("--shape", scenario.shape)->transform(CLI::CheckedTransformer(synth::kShapes));
   app.add_option("--windows", windows)->check(CLI::PositiveNumber);
+  app.add_option("--silent-windows", silent, "Further ones, in which every worker is missing");
   app.add_option("--islands", scenario.island_size);
   app.add_option("--backlog-seconds", backlog_s);
   app.add_option("--between-halves-ms", between_halves_ms);
@@ -83,6 +86,7 @@ int bench(int argc, char** argv) {
 
   const WindowId end = kFirst + windows;
   Recording recording = record(settings, scenario, end);
+  if (silent > 0) recording.erase(recording.lower_bound(first_slice(end)), recording.end());
   if (churn) add_visitors(settings.workers, end, recording);
   double events = 0, stored = 0;
   for (SliceId id = first_slice(kFirst); id < first_slice(end); ++id) {
@@ -97,14 +101,16 @@ int bench(int argc, char** argv) {
   bool right = true;
   std::vector<double> costs;
   for (int repeat = 0; repeat < repeats; ++repeat) {
-    const Run run = time_run(recording, spec, end, full ? analysis::Matching::full : analysis::Matching::by_size);
+    const Run run =
+        time_run(recording, spec, end + silent, full ? analysis::Matching::full : analysis::Matching::by_size);
     fmt::print("{:5.2f} ns an event:", run.total_ns() / events);
     for (std::size_t part = 0; part < kParts.size(); ++part)
       fmt::print(" {} {:.2f},", kParts.at(part), run.cpu_ns.at(part) / events);
     fmt::print(" {} {}, digest {:08x}\n", run.verdict.value("kind", ""), run.verdict.value("worker", -1),
                static_cast<std::uint32_t>(hash(run.reports)));
+    fmt::print("  ms for each report: {:.2f}\n", fmt::join(run.report_ms, " "));
     costs.push_back(run.total_ns() / events);
-    right &= run.verdict.value("worker", -1) == kStraggler;
+    right &= silent > 0 || run.verdict.value("worker", -1) == kStraggler;
   }
   std::ranges::sort(costs);
   fmt::print("median {:.2f} ns an event, from {:.2f} to {:.2f}\n", costs[costs.size() / 2], costs.front(),

@@ -65,6 +65,14 @@ groups:
           summary: "The last report of {{ $labels.job_name }} is {{ $value | humanizeDuration }} old"
           description: "No culprit can be found meanwhile. holdup status says what the next report waits for."
 
+      - alert: HoldupOverloaded
+        expr: sum by (job) (increase(holdup_slices_shed_total[10m])) > 0
+        labels:
+          severity: warning
+        annotations:
+          summary: "holdup is overloaded, and analyses only part of each second"
+          description: "holdup status names the job. Add peers, or record fewer events."
+
       - alert: HoldupWindowsNotAnalysed
         expr: sum by (job) (increase(holdup_windows_unanalysed_total[10m])) > 0
         labels:

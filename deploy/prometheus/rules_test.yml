@@ -145,6 +145,20 @@ tests:
               summary: The last report of fraud is 1m 30s old
               description: No culprit can be found meanwhile. holdup status says what the next report waits for.
 
+  - name: shedding warns for ten minutes
+    interval: 1m
+    input_series:
+      - {series: 'holdup_slices_shed_total{instance="a"}', values: 0 0 70x15}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: HoldupOverloaded
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: holdup is overloaded, and analyses only part of each second
+              description: holdup status names the job. Add peers, or record fewer events.
+      - {eval_time: 14m, alertname: HoldupOverloaded}
+
   - name: a window that could not be analysed warns for ten minutes
     interval: 1m
     input_series:

@@ -8,7 +8,7 @@
 
 **Cause.** Questions went to a slice's first holder that answered. With three peers, the second holder of all the lost peer's slices is the same one, which so had 120% to do.
 
-**Fix.** While the first holder is away, sources send to both others, so those now take turns. Holders survey ahead in the same order. It comes from [work that was set aside](../unlanded/shedding.md).
+**Fix.** While the first holder is away, sources send to both others, so those now take turns. Holders survey ahead in the same order. It was found in the work on [shedding](../shedding.md).
 A peer that is slow but answers keeps the old order, since the third holder may then lack the slice.
 
 **Tests.** `Backlog.BothSurvivorsTakeOnALostPeersSlices` and `busy_survivors_share_a_lost_peers_work` both failed without it. The real survivors now load 80 slices each.

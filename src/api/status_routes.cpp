@@ -24,6 +24,10 @@ std::vector<std::string> problems(const peer::Status& status) {
     } else if (lacks_room(job, status.time)) {
       found.push_back(fmt::format("the peers lack room for the events of job '{}'", job.job));
     }
+    if (job.shed > 0) {
+      found.push_back(fmt::format("the cluster is overloaded, so job '{}' sheds {} ms of each second", job.job,
+                                  job.shed / kMillisecond));
+    }
   }
   if (found.size() > most + 1) {
     found[most] = fmt::format("{} more jobs are behind or lack room", found.size() - most);
@@ -56,6 +60,7 @@ Json job_json(const Call& call, const peer::JobState& job) {
             {"sealed", window(job.sealed)},
             {"published", window(job.published)},
             {"floor", window(job.floor)},
+            {"shed_ms", job.shed / kMillisecond},
             {"waiting_for_workers", job.waiting_for_workers},
             {"waiting_for_peers", job.waiting_for_peers},
             {"waiting_out_grace", job.waiting_for_returns},

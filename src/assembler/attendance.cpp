@@ -11,6 +11,7 @@
 #include "assembler/precedence.hpp"
 #include "base/assert.hpp"
 #include "segment/incarnation.hpp"
+#include "wire/placement.hpp"
 
 namespace holdup::assembler {
 namespace {
@@ -38,8 +39,10 @@ struct Showing {
   bool has_segments = false, analysed = false;
   std::map<WorkerId, wire::Life> lives;         // as it closed the window
   std::map<segment::Key, std::uint16_t> named;  // likewise
+  std::map<segment::Key, wire::Recorded> shed;  // those of them with slices that were
 
   bool is_heard() const { return spoke || has_segments; }
+  std::uint16_t shed_of(segment::Key key) const { return shed.contains(key) ? shed.at(key).shed : 0; }
 };
 
 // Whose a segment is. One that no source can be found for counts as the present run's.
@@ -65,6 +68,7 @@ class RollCall {
     choose_run();
     set_segments_aside();
     list_undelivered();
+    list_shed();
     expire();
     count_generation();
     name_version();
@@ -152,8 +156,7 @@ class RollCall {
       deadline = std::max(deadline, statement.deadline);
     }
     if (closes && statement.window == fenced_.window) {
-      for (const wire::Recorded& each : statement.segments)
-        showing.named[{each.worker, each.incarnation}] |= each.slices;
+      for (const wire::Recorded& each : statement.segments) note_recorded(each, showing);
     }
     note_workers(statement);
     for (const wire::Life& life : statement.lives) {
@@ -165,6 +168,16 @@ class RollCall {
     source(statement.source).workers.assign(still_stated.begin(), still_stated.end());
     run.coordinated |= statement.coordinated;
     std::ranges::copy(statement.vouches, std::back_inserter(vouches_[showing.run]));
+  }
+
+  // A provisional watermark comes first, and may tell of less that was shed.
+  void note_recorded(wire::Recorded recorded, Showing& showing) {
+    const segment::Key key{recorded.worker, recorded.incarnation};
+    showing.named[key] |= recorded.slices;
+    recorded.shed &= recorded.slices & (bit(wire::Shed::kMostSlices) - 1U);
+    if (recorded.shed == 0) return;
+    showing.shed[key] = recorded;
+    result_.spec.shed = std::max<int>(result_.spec.shed, std::bit_width(recorded.shed));
   }
 
   const cluster::Hindsight& hindsight_of(const Run& run) const {
@@ -256,7 +269,7 @@ class RollCall {
     for (const auto& [key, delivered] : fenced_.segments) {
       const std::size_t run = origins_.at(key).run;
       ever[run].insert(key.worker);
-      if ((delivered.slices & bit(0)) != 0) at_start[run].insert(key.worker);
+      if ((delivered.slices & bit(result_.spec.shed)) != 0) at_start[run].insert(key.worker);
       if ((delivered.slices & bit(kSlicesPerWindow - 1)) != 0) at_end[run].insert(key.worker);
     }
     std::vector<Contender> contenders;
@@ -279,6 +292,7 @@ class RollCall {
     const auto life = showing.lives.find(key.worker);
     if (life == showing.lives.end() || life->second.until < start_) return std::nullopt;
     claim.latest = life->second;
+    claim.delivered.slices |= showing.shed_of(key);
     return claim;
   }
 
@@ -298,12 +312,12 @@ class RollCall {
       if (claim) overlaps_.add(key, *claim);
     }
     for (const auto& [key, delivered] : fenced_.segments) {
-      const std::uint16_t aside = is_analysable(key) ? overlaps_.displaced(key) : delivered.slices;
+      const std::uint16_t aside = is_analysable(key) ? overlaps_.displaced(key) & delivered.slices : delivered.slices;
       if (aside != 0) set_aside(key, aside);
       if (aside == delivered.slices) continue;
       any_analysed_ = true;
       // A slice that is spared only for a clock's error must not make a second launch a member of the generation.
-      if (overlaps_.contested(key) == delivered.slices) continue;
+      if ((delivered.slices & ~overlaps_.contested(key)) == 0) continue;
       if (const SourceId id = origins_.at(key).source; id != 0) showings_.at(id).analysed = true;
     }
   }
@@ -321,9 +335,25 @@ class RollCall {
   }
 
   // What a second launch lacks must not make the judge accuse a worker that was there.
-  void list(const Origin& origin, WorkerId worker) {
-    const bool is_other = origin.run != current_ || !enrol(worker);
-    (is_other || overlaps_.is_run_throughout(worker, origin.source) ? refused_ : silent_).insert(worker);
+  bool is_second(const Origin& origin, WorkerId worker) {
+    return origin.run != current_ || !enrol(worker) || overlaps_.is_run_throughout(worker, origin.source);
+  }
+
+  void list(const Origin& origin, WorkerId worker) { (is_second(origin, worker) ? refused_ : silent_).insert(worker); }
+
+  void list_shed() {
+    std::map<WorkerId, std::uint64_t> dropped;
+    for (const auto& [id, showing] : showings_) {
+      for (const auto& [key, recorded] : showing.shed) {
+        if (is_second({id, showing.run}, key.worker)) {
+          refused_.insert(key.worker);
+        } else {
+          dropped[key.worker] += recorded.shed_events;
+        }
+      }
+    }
+    for (const auto& [worker, events] : dropped)
+      result_.spec.shed_workers.push_back({.worker = worker, .dropped = events});
   }
 
   // Rules 1 and 2.
@@ -336,7 +366,7 @@ class RollCall {
       for (const auto& [key, slices] : showing.named) {
         const auto found = fenced_.segments.find(key);
         const std::uint16_t there = found == fenced_.segments.end() ? 0 : found->second.slices;
-        if ((slices & ~there) != 0) list({id, showing.run}, key.worker);
+        if ((slices & ~there & ~showing.shed_of(key)) != 0) list({id, showing.run}, key.worker);
       }
     }
     for (const auto& [key, delivered] : fenced_.segments) {

@@ -6,7 +6,8 @@
 //  3. each declared worker that never started, or whose latest life failed or expired; in an elastic launch,
 //     each that elastic_run.hpp says is owed;
 //  4. each worker with a segment that is set aside, as only one launch, and one source of each worker, is analysed.
-// The analysis adds those whose own segments tell of drops.
+// The analysis adds those whose own segments tell of drops. A segment that its watermark says was shed is absent for a
+// known reason, so its worker is listed with the count of its events, and not as silent.
 //
 // So these hold:
 //  - Every fenced segment is analysed or set aside, and its events are counted either way.

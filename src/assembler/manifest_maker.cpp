@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "assembler/shed_window.hpp"
+
 namespace holdup::assembler {
 
 std::map<segment::Key, Delivered> delivered_in(const WindowStock& slices) {
@@ -20,7 +22,7 @@ std::map<segment::Key, Delivered> delivered_in(const WindowStock& slices) {
 }
 
 cluster::Manifest make_manifest(const std::string& job, StreamId stream, const WindowStock& slices,
-                                const Attendance& attendance, const cluster::Manifest* before) {
+                                const Attendance& attendance, const cluster::Manifest* before, int slices_shed) {
   cluster::Manifest manifest{attendance.spec, stream};
   manifest.spec.job = job;
   manifest.expired_sources = attendance.expired;
@@ -43,6 +45,7 @@ cluster::Manifest make_manifest(const std::string& job, StreamId stream, const W
   for (const auto& [key, aside] : attendance.set_aside) manifest.set_aside.push_back({{key}, aside});
   if (!manifest.set_aside.empty())
     std::ranges::transform(others, std::back_inserter(manifest.set_aside_digests), cluster::digest_of);
+  manifest.spec = with_slices_shed(manifest, slices_shed, slices);
   return manifest;
 }
 

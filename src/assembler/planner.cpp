@@ -90,7 +90,8 @@ wire::Task<> Planner::keep_ahead() {
     const WindowId first = std::max(end + 1, window_at(time->now) - kReachBackWindows);
     const Seating seating = choose_seats();
     if (seating.seats().empty() || awaits_founders()) continue;
-    const wire::Span span = plan(first, window_at(time->now + kLead), seating);
+    wire::Span span = plan(first, window_at(time->now + kLead), seating);
+    span.shed = shedder_.plan(span.last);
     ledger::Transaction append{{{cluster::keys::kPlan, context_.ledger().plan_revision}},
                                {{cluster::keys::kPlan, ""}, {cluster::keys::span(first), pack(span)}}};
     co_await context_.mirror.commit(std::move(append));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "assembler/shedder.hpp"
 #include "assembler/splitting.hpp"
 #include "cluster/context.hpp"
 
@@ -25,6 +26,7 @@ class Planner {
   cluster::Context& context_;
   SplitRule split_rule_;
   Nanos waited_for_founders_ = 0;
+  Shedder shedder_{context_};
   wire::Scope scope_;
 };
 

@@ -8,6 +8,7 @@
 #include "analysis/records.hpp"
 #include "assembler/grouping.hpp"
 #include "assembler/local_slices.hpp"
+#include "assembler/shed_window.hpp"
 #include "assembler/stock.hpp"
 #include "base/hash.hpp"
 #include "cluster/inability.hpp"
@@ -19,6 +20,7 @@ using analysis::Unanalysed;
 
 constexpr Nanos kRetryPause = 100 * kMillisecond;
 constexpr Nanos kLongestIdleLease = kSecond;
+constexpr Nanos kShedAgainAfter = kSecond;  // its holders could not list all that it was to count
 // Time for the next two in line to step in.
 constexpr Nanos kLeaveToLargerPeer = 3 * kSecond;
 // The members of earlier releases take 1.5 MiB in a request, with its keys. Only a manifest can need more.
@@ -64,6 +66,10 @@ wire::Task<> Publisher::run(Gate& gate) {
   answer_bytes_ = gate.expected_answer_bytes(*manifest_);
   while (pending()) {
     steps_.begin("queueing");
+    if (should_shed()) {
+      co_await shed();
+      continue;
+    }
     if (!is_next() && !memory.has_room_for(2 * needed_bytes())) {
       co_await await_change();
       continue;
@@ -90,6 +96,22 @@ wire::Task<> Publisher::run(Gate& gate) {
   steps_.end(job != nullptr && job->head >= window_ ? "published" : "put aside");
 }
 
+bool Publisher::should_shed() const {
+  return pending() && context_.loop.now() >= may_shed_at_ &&
+         slices_to_shed(context_, *pending(), *manifest_) > spec_.shed;
+}
+
+wire::Task<> Publisher::shed() {
+  steps_.begin("counting what is shed");
+  auto counted = co_await shed_sealed(context_, manifest_, slices_to_shed(context_, *pending(), *manifest_));
+  if (counted) {
+    spec_.shed = counted->shed;
+    spec_.shed_workers = std::move(counted->shed_workers);
+  } else {
+    may_shed_at_ = context_.loop.now() + kShedAgainAfter;
+  }
+}
+
 void Publisher::only_count(Unanalysed why) {
   if (spec_.unanalysed == Unanalysed::undecodable) throw Error("even its events cannot be counted");
   spec_.unanalysed = spec_.unanalysed == Unanalysed::no ? why : Unanalysed::undecodable;
@@ -100,7 +122,7 @@ void Publisher::only_count(Unanalysed why) {
 wire::Task<> Publisher::work(Gate& gate, const wire::MemoryPool::Lease& lease) {
   const Gate::Pass pass = co_await gate.enter();
   Outcome outcome = co_await analyse(gate, lease.bytes());
-  while (outcome == Outcome::unanswered && pending()) {
+  while (outcome == Outcome::unanswered && pending() && !should_shed()) {
     co_await salvage();
     co_await wire::sleep(context_.loop, kRetryPause);
     if (gate.memory().has_waiters()) break;
@@ -135,7 +157,9 @@ bool Publisher::is_at_home() const {
   // The jobs that made the cluster a fleet began before it was one, and may be thousands.
   const bool is_of_fleet =
       span && (span->grouped ? span->group_of(manifest_->stream).has_value() : context_.ledger().keeping->is_fleet());
-  return is_of_fleet && is_small(*manifest_) && spec_.unanalysed == Unanalysed::no &&
+  // Beside an overload every call is slow, and a dozen rounds of questions would take seconds.
+  const bool crowded = !context_.overloading.empty() && !context_.overloading.contains(manifest_->stream);
+  return (is_of_fleet || (span && crowded)) && is_small(*manifest_) && spec_.unanalysed == Unanalysed::no &&
          !context_.crashes.bars(manifest_->stream, window_ - 1);
 }
 
@@ -190,7 +214,8 @@ wire::Task<Publisher::Outcome> Publisher::analyse(Gate& gate, std::size_t leased
     }
     // Holders may keep a later window's questions waiting until a report that needs this memory has been published.
     const Asker::GiveUp in_the_way = [this, &gate, since = context_.loop.now()] {
-      return context_.loop.now() - since >= kLongestIdleLease && gate.memory().has_waiters() && pending() && !is_next();
+      return should_shed() || (context_.loop.now() - since >= kLongestIdleLease && gate.memory().has_waiters() &&
+                               pending() && !is_next());
     };
     steps_.begin("asking");
     auto answers = co_await asker_.ask_all(std::move(requests), in_the_way);
@@ -208,7 +233,8 @@ wire::Task<Publisher::Outcome> Publisher::analyse(Gate& gate, std::size_t leased
       co_return Outcome::start_again;
     }
     if (spec_.unanalysed == Unanalysed::no) {
-      if (inquiry_->questions().front().bytes == analysis::first_question()) gate.note_answers(*manifest_, bytes);
+      if (spec_.shed == 0 && inquiry_->questions().front().bytes == analysis::first_question())
+        gate.note_answers(*manifest_, bytes);
       const std::size_t needed = analysis::window_peak_bytes(workers_, bytes);
       if (needed > gate.memory().largest()) throw cluster::Unable{Unanalysed::too_large};
       if (needed > leased_bytes) {
@@ -262,6 +288,7 @@ wire::Task<> Publisher::publish() {
   steps_.begin("committing");
   if (!pending() || !co_await context_.mirror.commit(std::move(transaction))) co_return;
   ++context_.counters.reports_published;
+  context_.counters.slices_shed += spec_.shed;
   if (spec_.unanalysed == Unanalysed::no) co_return;
   ++context_.counters.windows_unanalysed;
   spdlog::warn("window {} of job {:?} was not analysed: {}", window_, name_,
@@ -291,8 +318,9 @@ wire::Task<> Publisher::salvage() {
   salvaged.spec.given_up = true;
   std::set<WorkerId> silent(salvaged.spec.silent.begin(), salvaged.spec.silent.end());
   std::array<cluster::Checksums, kSlicesPerWindow> checksums;
+  std::vector<Stock> stocks;
   for (int i = 0; i < kSlicesPerWindow; ++i) {
-    Stock stock(first_slice(window_) + i, *listings);
+    Stock& stock = stocks.emplace_back(first_slice(window_) + i, *listings);
     const std::vector<cluster::SegmentKey> sealed = manifest_->slice(first_slice(window_) + i).keys;
     stock.keep_only(sealed);
     checksums[i] = stock.checksums();
@@ -302,6 +330,7 @@ wire::Task<> Publisher::salvage() {
   }
   salvaged.spec.silent.assign(silent.begin(), silent.end());
   salvaged.set_segments(checksums);
+  salvaged.spec = with_slices_shed(salvaged, 0, stocks);
   spdlog::warn("window {} goes on without the peers that were given up", window_);
   ledger::Transaction transaction{{{cluster::keys::head(name_), job->head_revision},
                                    {cluster::keys::manifest(name_, window_), manifest_->revision}},

@@ -36,6 +36,9 @@ class Publisher {
   bool is_next() const;
   std::size_t needed_bytes() const;
   wire::Task<> await_change();
+  // Whether the job has come to shed more than this window does, so that its analysis should start again.
+  bool should_shed() const;
+  wire::Task<> shed();
   void only_count(analysis::Unanalysed why);
   // Analyses and publishes, unless the lease proves too small or others need it more.
   wire::Task<> work(Gate& gate, const wire::MemoryPool::Lease& lease);
@@ -63,6 +66,7 @@ class Publisher {
   std::size_t answer_bytes_ = 0;  // that a round's answers are expected to come to
   SliceId reach_ = 0;
   bool tried_at_home_ = false;
+  Nanos may_shed_at_ = context_.loop.now();
   std::shared_ptr<analysis::Inquiry> inquiry_;
   std::shared_ptr<analysis::Allowance> allowance_;  // for all its rounds
 };

@@ -169,7 +169,8 @@ ledger::Transaction Sealer::decide(const Fenced& fenced, const Attendance& atten
   if (reported) {
     const auto before = known.manifests.find(window - 1);
     cluster::Manifest manifest = make_manifest(name_, record.stream, fenced.slices, attendance,
-                                               before == known.manifests.end() ? nullptr : before->second.get());
+                                               before == known.manifests.end() ? nullptr : before->second.get(),
+                                               cluster::shed_of(ledger, record.stream).slices);
     manifest.previous = known.record->sealed;
     manifest.spec.given_up = fenced.given_up;
     cluster::take_acceptance(known, manifest.spec, transaction);

@@ -40,15 +40,17 @@ std::string completeness(const Json& report) {
                                           : fmt::format("; earlier reports missed events of worker{} {}",
                                                         late.size() > 1 ? "s" : "", some_of(late));
   if (report.at("complete")) return fmt::format("complete: all {} workers{}", workers_in(report), missed);
+  const int shed_ms = report.value("shed_ms", 0);
   std::vector<std::string> missing, refused;
   for (const Json& worker : report.at("missing")) {
     if (worker.at("reason") == "refused") {
       refused.push_back(text(worker, "worker"));
-    } else {
+    } else if (shed_ms == 0 || worker.at("reason") != "dropped") {
       missing.push_back(fmt::format("{} ({})", text(worker, "worker"), text(worker, "reason")));
     }
   }
   std::vector<std::string> gaps;
+  if (shed_ms > 0) gaps.push_back(fmt::format("holdup is overloaded, and shed {} ms of this second", shed_ms));
   if (!missing.empty()) {
     gaps.push_back(fmt::format("events are missing from {} of {} workers: {}", missing.size(), workers_in(report),
                                some_of(missing)));
@@ -72,9 +74,10 @@ Headline headline(const Json& report) {
   if (answer == Answer::cannot_tell) {
     const bool is_empty = report.at("events") == 0 && report.at("missing").size() == workers_in(report);
     return {Style::warning, "cannot tell",
-            report.at("complete") ? "there is no verdict for this window"
-            : is_empty            ? "no events came from any worker"
-                                  : "events are missing"};
+            report.at("complete")        ? "there is no verdict for this window"
+            : report.contains("shed_ms") ? "holdup is overloaded"
+            : is_empty                   ? "no events came from any worker"
+                                         : "events are missing"};
   }
   if (answer == Answer::finding) {
     const std::size_t others = verdict.value("others", Json::array()).size();

@@ -4,6 +4,7 @@
 #include "cluster/crash_record.hpp"
 #include "cluster/hearing.hpp"
 #include "cluster/mirror.hpp"
+#include "cluster/overload.hpp"
 #include "cluster/redundancy.hpp"
 #include "cluster/roll.hpp"
 #include "wire/rpc.hpp"
@@ -15,7 +16,7 @@ struct Counters {
   std::uint64_t segments_late = 0, segments_invalid = 0, segments_deferred = 0;
   std::uint64_t segments_copied = 0, segments_fetched = 0, pulls = 0;
   std::uint64_t windows_sealed = 0, reports_published = 0, questions_hedged = 0;
-  std::uint64_t windows_unanalysed = 0;
+  std::uint64_t windows_unanalysed = 0, slices_shed = 0;
   std::uint64_t slices_loaded = 0, windows_analysed = 0, windows_analysed_early = 0;
 };
 
@@ -53,6 +54,9 @@ struct Context {
   Mirror mirror;
   Roll roll;
   Hearing hearing;
+  std::uint64_t least_shed_weight = kLeastShedWeight;
+  std::set<StreamId> overloading;  // the large jobs that are falling behind, or have lately shed
+  DeliveryTimes delivery_times;
   Counters counters;
 };
 

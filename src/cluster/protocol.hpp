@@ -31,8 +31,8 @@ struct LiveDisk {
 
 // How a peer is coping with a large job.
 struct Strain {
-  Nanos delay = 0;    // from a source's having a segment to this peer's answer
-  bool busy = false;  // it has lately been analysing the job for most of the time
+  Nanos delay = 0;  // from a source's having a segment to this peer's answer; 0 if none has lately come
+  double busy = 0;  // the part of the last moments in which it had work for the job, or was kept from running
   MSGPACK_DEFINE(delay, busy)
 };
 

@@ -77,6 +77,7 @@ void Chain::follow_ledger(const cluster::Job& job) {
 
 // Peers share their threads evenly among the jobs, so a job whose early work is too much delays its own reports first.
 bool Chain::is_pressed(const cluster::Job& job) {
+  if (cluster::shed_of(context_.ledger(), stream_).slices > 0) return true;
   const Nanos now = context_.loop.now();
   if (std::distance(job.manifests.upper_bound(job.head), job.manifests.end()) < kQueueOfReports) {
     queued_since_.reset();

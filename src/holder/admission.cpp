@@ -208,6 +208,7 @@ wire::Task<wire::Put::Reply> Admission::put(wire::Put request) {
     }
   }
   for (const std::size_t place : counted) count(reply.statuses[place]);
+  time_delivery(request, segments.bytes + request.offer.bytes * request.offer.segments);
   if (const OpenStream* stream = streams_.find(request.stream)) {
     reply.open_from = first_slice(stream->record->decided + 1);
     reply.notice = notice_for(*stream->table, request.source);
@@ -239,6 +240,16 @@ void Admission::note_statements_synced(StreamId id, const Batch& batch) {
     const auto window = stream->windows.find(window_of(batch.items[i].header.slice));
     if (window != stream->windows.end())
       window->second.filed.add(window->first, batch.items[i].bytes, batch.statements[i]);
+  }
+}
+
+void Admission::time_delivery(const wire::Put& request, std::uint64_t bytes) {
+  if (request.ready_at <= 0 || bytes == 0 || !context_.delivery_times.wanted(request.stream)) return;
+  if (const auto time = context_.roll.time()) {
+    const Nanos took = std::max<Nanos>(time->now - request.ready_at, 1);
+    context_.delivery_times.note(
+        request.stream, request.source,
+        {context_.loop.now(), took, static_cast<std::int64_t>(std::min<std::uint64_t>(bytes, kMaxFrameBytes))});
   }
 }
 

@@ -30,6 +30,12 @@ bool is_survey(const cluster::Ask& request, const SliceCache::Entry* entry) {
   return entry == nullptr || !entry->slice || request.question == kFirst;
 }
 
+// Its window's analysis is about to start again without it. A later window's may still look into it.
+bool is_shed(const cluster::LedgerState& ledger, const cluster::Ask& request) {
+  const SliceId place = request.slice.slice - first_slice(request.window);
+  return place >= 0 && place < cluster::shed_of(ledger, request.slice.stream).slices;
+}
+
 }  // namespace
 
 Answerer::Answerer(cluster::Context& context, Exchange& exchange)
@@ -120,6 +126,8 @@ bool Answerer::settle_at_once(Queue::iterator question) {
     outcome.emplace(entry->answers.at(question->request.question));
   } else if (question->turn < 0) {
     outcome.failure = "the window has been published";
+  } else if (is_shed(context_.ledger(), question->request)) {
+    outcome.failure = "the slice has been shed";
   } else if (context_.loop.now() - question->asked_at > cluster::Ask::kTimeout) {
     outcome.failure = "its turn did not come in time";
   } else {

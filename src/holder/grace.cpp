@@ -6,6 +6,9 @@ namespace holdup::holder {
 namespace {
 
 constexpr Nanos kSlowDisk = 500 * kMillisecond;
+// While much of a job takes this long to reach most peers, the sources that get least of the links must not lose
+// events.
+constexpr Nanos kCongested = 2 * kSecond;
 
 // The grace runs while a quorum takes segments. A holder that was away must not begin it again when another is lost.
 void catch_up(OpenStream& stream, const cluster::Poll& poll, const cluster::LedgerState& ledger) {
@@ -76,7 +79,9 @@ wire::Task<> Grace::count() {
     for (auto& [id, stream] : streams_) {
       if (!stream.record) continue;
       if (!is_fleet || open != stream.grace_begun_before) stream.count_senders(now);
-      if (slow_writes) stream.grace.fell_behind(now);
+      const bool congested = context_.delivery_times.wanted(id) &&
+                             cluster::strain_of(context_.ledger(), context_.roll, id).delay > kCongested;
+      if (slow_writes || congested) stream.grace.fell_behind(now);
       stream.grace.tick(now, open != 0 && context_.ledger().spans_end() >= open, open);
       for (auto& [number, window] : stream.windows) {
         if (window.grace_from) window.grace_withheld += stream.grace.withheld_from(number);

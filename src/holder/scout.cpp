@@ -54,6 +54,7 @@ void Scout::advance(const std::string& name) {
     taken_up = true;
     const auto sealed = job->manifests.find(window_of(slice));
     const bool is_sealed = sealed != job->manifests.end() && sealed->second->stream == trail.stream;
+    if (is_sealed && slice < sealed->second->spec.earliest_slice()) continue;
     auto manifest = is_sealed ? sealed->second->slice(slice) : exchange_.held(trail.stream, slice);
     const WorkerId workers = is_sealed ? sealed->second->spec.workers : job->table->current().launch.workers;
     cluster::Ask request{{}, std::move(manifest), workers, analysis::first_question(), true, window_of(slice)};

@@ -46,6 +46,7 @@ std::vector<Counter> name_counters(const cluster::Counters& counters, const stor
       {"windows_sealed", "Manifests that this peer committed.", counters.windows_sealed},
       {"reports_published", "Reports that this peer committed.", counters.reports_published},
       {"windows_unanalysed", "Those of them whose events it could only count.", counters.windows_unanalysed},
+      {"slices_shed", "Slices that its reports went without, under overload.", counters.slices_shed},
       {"questions_hedged", "Questions put to a second holder as the first was slow.", counters.questions_hedged},
       {"slices_loaded", "Slices read for analysis. All peers together need ten a window.", counters.slices_loaded},
       {"windows_analysed", "Windows whose analysis this peer began.", counters.windows_analysed},
@@ -69,6 +70,7 @@ struct Node::Impl {
         keeper(context, assembler.gate(), bodies, options.early_answers),
         steward(context, options.fleet_above),
         membership(context, options.zone, options.tolerate) {
+    if (options.least_shed_weight) context.least_shed_weight = *options.least_shed_weight;
     context.mirror.on_change([this] { was_enrolled |= enrolled(); });
     replication::serve_windows(context, segments);
     scope.spawn(review());
@@ -165,7 +167,8 @@ struct Node::Impl {
             .departed = awaited.finished ||
                         (record.last != cluster::JobRecord::kOpen && !job.table->current().has_lost_lives()),
             .floor = context.ledger().retention->floor_of(record.stream),
-            .shards = span ? span->shards(record.stream) : 1};
+            .shards = span ? span->shards(record.stream) : 1,
+            .shed = cluster::shed_of(context.ledger(), record.stream).slices * kSliceLength};
   }
 
   store::SegmentStore& segments;

@@ -37,7 +37,8 @@ class Node {
     int tolerate = 1;
     assembler::SplitRule split;
     bool early_answers = true;
-    std::size_t fleet_above = kFleetAbove;  // running jobs; see cluster::Keeping
+    std::size_t fleet_above = kFleetAbove;           // running jobs; see cluster::Keeping
+    std::optional<std::uint64_t> least_shed_weight;  // in place of cluster::kLeastShedWeight
   };
 
   Node(Options options, wire::Loop& loop, wire::Network& network, wire::Router& router, ledger::Ledger& ledger,

@@ -46,6 +46,7 @@ struct JobState {
   bool departed = false;                // every source has said goodbye, with no life that failed
   WindowId floor = 0;                   // its raw events before this window are retired
   std::uint32_t shards = 1;             // in the latest span: more than one if it is split into ranges of workers
+  Nanos shed = 0;                       // of each window, as the cluster is overloaded
 
   // The window before that, which is later than `published` while a job that has begun has no report of it yet.
   WindowId reported_through() const { return std::max(published, next - 1); }

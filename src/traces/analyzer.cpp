@@ -23,6 +23,7 @@ constexpr std::size_t kDecodedBytes = 4 * kMiB, kWantedDecodedBytes = 16 * kMiB;
 std::uint32_t count_workers(const analysis::SealedWindow& window) {
   if (!window.spec.is_elastic()) return window.spec.workers;
   std::set<WorkerId> numbers(window.spec.silent.begin(), window.spec.silent.end());
+  for (const analysis::ShedWorker& each : window.spec.shed_workers) numbers.insert(each.worker);
   for (const std::vector<Blob>& segments : window.slices) {
     for (const Blob& segment : segments) numbers.insert(segment::peek(segment.view()).key.worker);
   }
@@ -34,7 +35,11 @@ std::uint32_t count_workers(const analysis::SealedWindow& window) {
 }  // namespace
 
 void check_window(const analysis::WindowSpec& spec, const analysis::WindowSpec* previous) {
-  if (spec.workers > kMaxWorkers || spec.job.size() > kMaxNameBytes || spec.version.size() > kMaxVersionBytes ||
+  const auto is_stray = [&](const analysis::ShedWorker& each) {
+    return each.worker >= (spec.is_elastic() ? kWorkerNumbers : spec.workers);
+  };
+  if (spec.shed < 0 || spec.shed > kSlicesPerWindow || std::ranges::any_of(spec.shed_workers, is_stray) ||
+      spec.workers > kMaxWorkers || spec.job.size() > kMaxNameBytes || spec.version.size() > kMaxVersionBytes ||
       spec.earliest < 0 || spec.earliest > spec.window ||
       spec.window >= window_at(std::numeric_limits<Nanos>::max() / 2)) {
     throw Error("a window's description is out of range");

@@ -210,10 +210,14 @@ WindowId first_window(const Trace& trace) {
   return window_at(first);
 }
 
-void analyze(Trace& trace, const std::string& job, Pool& pool, const ReportSink& sink) {
+void analyze(Trace& trace, const std::string& job, Pool& pool, const ReportSink& sink,
+             const std::function<void(SealedWindow&)>& amend) {
   TraceWindows windows(trace, pool);
   Analyzer analyzer = windows.analyzer(sink);
-  windows.for_each(job, [&](SealedWindow window) { analyzer.add(std::move(window)); });
+  windows.for_each(job, [&](SealedWindow window) {
+    if (amend) amend(window);
+    analyzer.add(std::move(window));
+  });
   analyzer.flush();
 }
 

@@ -44,7 +44,8 @@ WindowId first_window(const Trace& trace);
 
 // These take a closed trace and align its clocks. The reports of a plain trace, from its first event to its last, call
 // the job `job`; those of an export keep the name that they had.
-void analyze(Trace& trace, const std::string& job, Pool& pool, const ReportSink& sink);
+void analyze(Trace& trace, const std::string& job, Pool& pool, const ReportSink& sink,
+             const std::function<void(analysis::SealedWindow&)>& amend = nullptr);
 void write_bundle(Trace& trace, const std::string& job, Pool& pool, const ByteSink& sink);
 
 }  // namespace holdup::traces

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <type_traits>
 #include <vector>
 
@@ -35,6 +36,9 @@ class Loop {
   // Runs `work` on the lane's threads, and then `done` on the loop's. The threads are shared evenly among the streams
   // that have work, and the peer's own work counts as stream 0. Each stream's work starts in order.
   virtual void offload(Lane lane, StreamId stream, Callback work, Callback done) = 0;
+
+  // An entry for each piece of work that the function `offload`, below, has handed over and that is not done.
+  std::multiset<StreamId> at_work;
 };
 
 inline Task<> sleep(Loop& loop, Nanos delay) {
@@ -93,7 +97,10 @@ Task<T> offload(Loop& loop, Lane lane, Work work, StreamId stream = 0) {
       job->error = std::current_exception();
     }
   };
-  loop.offload(lane, stream, run, [done] { done.set(true); });
+  loop.offload(lane, stream, run, [done, &loop, entry = loop.at_work.insert(stream)] {
+    loop.at_work.erase(entry);
+    done.set(true);
+  });
   co_await done;
   if (job->error) std::rethrow_exception(job->error);
   co_return job->result.take();

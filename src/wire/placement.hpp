@@ -55,11 +55,13 @@ struct Split {
 
 // What a job does without while the cluster cannot take all of it.
 struct Shed {
+  static constexpr int kMostSlices = kSlicesPerWindow - 1;  // watermarks travel in the last
+
   int slices = 0;  // the first so many of each window. A source sheds what it has not sent of them, in any window
   // The rest is for the next span's planner.
-  int most = 0;                          // `slices`, as it was last raised
-  WindowId raised = 0, easing_from = 0;  // when that was, and since when it has been falling
-  MSGPACK_DEFINE(slices, most, raised, easing_from)
+  int too_few = 0;                 // `slices`, before it was last raised
+  WindowId raised = 0, eased = 0;  // when that was, and from when its next fall is timed
+  MSGPACK_DEFINE(slices, too_few, raised, eased)
 };
 
 // The placement of a run of windows. After a long outage there is a hole between two spans, whose slices nobody takes.
@@ -88,6 +90,7 @@ struct Span {
   // The other functions require this.
   bool is_valid() const;
 
+  Shed shed_of(StreamId stream) const { return shed.contains(stream) ? shed.at(stream) : Shed{}; }
   Shard shards(StreamId stream) const;
   // Takes an envelope's worker too.
   Shard shard_of(StreamId stream, WorkerId worker) const;

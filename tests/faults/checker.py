@@ -43,6 +43,7 @@ class Expect:
     events_age_out: bool = False  # so only some reports can be replayed
     reports_age_out: bool = False
     given_up: bool = False  # an operator gave holders up
+    overloaded: bool = False  # so the job may shed
     gone: tuple[str, ...] = ()  # peers that never came back
 
 
@@ -122,7 +123,12 @@ class JobCheck:
         for window, report in self.reports.items():
             yield from self.well_formed(window, report)
             yield from self.launches_listed(window, report)
-            if "unanalysed" in report:  # no recorded job is too large or crashes peers, so a fault cost this answer
+            if "shed_ms" in report and not self.expect.overloaded:
+                yield Violation(
+                    "shed", f"window {window} shed {report['shed_ms']} ms, though the cluster could keep up"
+                )
+            # No recorded job is too large or crashes peers, so a fault cost this answer.
+            if "unanalysed" in report and report.get("shed_ms") != 1000:
                 yield Violation("unanalysed", f"window {window} was not analysed: {report['unanalysed']}")
             listed = {entry["worker"] for entry in report["missing"]}
             for entry in report["workers"]:
@@ -345,7 +351,7 @@ class JobCheck:
         if len(throughout) > 1:
             if all_came and not listed:
                 yield Violation("conflict", f"{where}: two processes used the number, and the report does not say so")
-        elif not listed or self.is_owed_elsewhere(window, worker, throughout[0]):
+        elif not listed or "shed_ms" in self.reports[window] or self.is_owed_elsewhere(window, worker, throughout[0]):
             return
         elif all_came and not self.may_lack_watermark(window, throughout[0]):
             yield Violation("wrongly-listed", f"{where} is listed, though all that it sent was acknowledged")

@@ -22,7 +22,7 @@ RATE, QUEUED_PERCENT = 150_000, 25
 WORKERS_PER_PROCESS = 80
 BIG = Setup(options=["--segment-bytes=1900MB"])
 AGING = replace(SAFE, events_age_out=True)
-FAULT_S, AWAY_S = 10, 60
+FAULT_S, AWAY_S, WHOLE_AGAIN_S = 10, 60, 15
 OVERLOAD, OVERLOAD_WORKERS = 3, 240  # the load is so many times capacity
 
 
@@ -192,7 +192,18 @@ def cores_in_use(bed: Bed, over_s: float) -> float:
     return (used_s() - before_s) / over_s
 
 
-@scenario(AGING, BIG, heavy_load(OVERLOAD_WORKERS, buffer_bytes=128 << 20), alone=True)
+def recover_from_overload(bed: Bed, figures: Json) -> list[Json]:
+    """Call it as the overload ends. Returns all the reports."""
+    whole_by = time.time() + WHOLE_AGAIN_S
+    figures["cleared_s"] = seconds_to_catch_up(bed)
+    bed.go_on(max(3, whole_by - time.time()))
+    reports = sorted(History.load([bed.directory]).reports.values(), key=itemgetter("window"))
+    assert figures["behind_s"] <= 10, f"the present was not reported in time: {figures}"
+    assert all(each["complete"] for each in reports if each["window"] + 2 > whole_by), f"still partial: {figures}"
+    return reports
+
+
+@scenario(replace(AGING, overloaded=True), BIG, heavy_load(OVERLOAD_WORKERS, buffer_bytes=128 << 20), alone=True)
 def overload(bed: Bed) -> Json:
     """For a minute the peers get a third of the CPU time that they were just seen to need, and one core at most."""
     cores, needed = os.sched_getaffinity(0), cores_in_use(bed, 8)
@@ -204,19 +215,17 @@ def overload(bed: Bed) -> Json:
     last = bed.newest_window()
     figures = {"cores_needed": round(needed, 2), "cores_given": round(given, 2), "behind_s": round(time.time() - last)}
     confine_peers(bed, cores)
-    figures |= {"cleared_s": seconds_to_catch_up(bed)} | samples.peaks_mb("memory")
-    bed.go_on(3)
-    reports = sorted(History.load([bed.directory]).reports.values(), key=itemgetter("window"))
-    analysed = sum(report["events"] for report in reports if first < report["window"] <= last)
-    figures["analysed_share"] = round(analysed / (OVERLOAD_WORKERS * RATE * AWAY_S), 2)
+    reports = recover_from_overload(bed, figures)
+    figures |= samples.peaks_mb("memory")
+    analysed_s = sum(1 - report.get("shed_ms", 0) / 1000 for report in reports if first < report["window"] <= last)
+    figures["analysed_share"] = round(analysed_s / AWAY_S, 2)
     assert figures["analysed_share"] <= 1 / OVERLOAD, f"the load was under {OVERLOAD} times capacity: {figures}"
     assert not all(report["complete"] for report in reports), f"the load was no overload: {figures}"
-    assert reports[-1]["complete"], f"reports stay partial: {figures}"
     assert samples.is_flat("memory"), f"memory keeps growing: {figures}"
     return figures
 
 
-@scenario(AGING, BIG, heavy_load(OVERLOAD_WORKERS, buffer_bytes=128 << 20), alone=True)
+@scenario(replace(AGING, overloaded=True), BIG, heavy_load(OVERLOAD_WORKERS, buffer_bytes=128 << 20), alone=True)
 def overload_on_one_core(bed: Bed) -> Json:
     """All three peers share one core for a minute, whatever the load needs."""
     cores = os.sched_getaffinity(0)
@@ -225,10 +234,8 @@ def overload_on_one_core(bed: Bed) -> Json:
         time.sleep(AWAY_S)
     behind_s = round(time.time() - bed.newest_window())
     confine_peers(bed, cores)
-    figures = {"behind_s": behind_s, "cleared_s": seconds_to_catch_up(bed)} | samples.peaks_mb("memory")
-    bed.go_on(3)
-    reports = sorted(History.load([bed.directory]).reports.values(), key=itemgetter("window"))
-    assert reports[-1]["complete"], f"reports stay partial: {figures}"
+    figures = {"behind_s": behind_s} | samples.peaks_mb("memory")
+    recover_from_overload(bed, figures)
     assert samples.is_flat("memory"), f"memory keeps growing: {figures}"
     return figures
 

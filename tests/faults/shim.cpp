@@ -10,12 +10,16 @@
 #include <cstdint>
 #include <cstdlib>
 #include <ctime>
+#include <fstream>
+#include <mutex>
+#include <string>
+#include <utility>
 
 namespace {
 
 // testbed.py writes these, in this order.
 struct Faults {
-  std::atomic<std::int64_t> sync_delay_ms, sync_errno, sync_skipped, clock_offset_ms;
+  std::atomic<std::int64_t> sync_delay_ms, sync_errno, sync_skipped, clock_offset_ms, disk_kb_s;
 };
 
 const Faults& faults() {
@@ -35,7 +39,21 @@ Function* original(const char* name) {
   return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
 }
 
+// Waits, in turn, for as long as so slow a disk would take over what the process has written since the last sync.
+void await_disk(std::int64_t kb_s) {
+  static std::mutex disk;
+  static std::int64_t synced_bytes = 0;
+  const std::scoped_lock turn(disk);
+  std::int64_t written_bytes = 0;
+  std::ifstream counts("/proc/self/io");
+  for (std::string name; name != "write_bytes:" && counts >> name >> written_bytes;) {
+  }
+  if (const std::int64_t before = std::exchange(synced_bytes, written_bytes); before > 0)
+    usleep((written_bytes - before) * 1000 / kb_s);
+}
+
 int faulty_sync(const char* name, int file) {
+  if (const std::int64_t kb_s = faults().disk_kb_s; kb_s > 0) await_disk(kb_s);
   if (const std::int64_t delay_ms = faults().sync_delay_ms; delay_ms > 0) usleep(delay_ms * 1000);
   if (faults().sync_skipped != 0) return 0;
   if (faults().sync_errno == 0) return original<int(int)>(name)(file);

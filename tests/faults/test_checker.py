@@ -327,6 +327,7 @@ DOCTORED: dict[str, tuple[str, list[Doctor]]] = {
     "not yet started and unlisted": ("unlisted", [lambda h: start_late(h, listed=False)]),
     "late long after a wait": ("late", [lambda h: start_late(h, listed=True), lambda h: delay(h, 105, 6.3)]),
     "refused with no other launch": ("wrongly-listed", [lambda h: refuse(h, 102), lambda h: blame_a_launch(h, 102)]),
+    "shed with no overload": ("shed", [lambda h: h.reports["102"].update(shed_ms=700)]),
     "only counted": ("unanalysed", [lambda h: h.reports["102"].update(unanalysed="fault")]),
     "partial": ("incomplete", [lambda h: refuse(h, 102), lambda h: recount(h, 102, 0, listed=True)]),
     "shared number": ("conflict", [lambda h: replace_source(h, source(1), source(1))]),

@@ -265,10 +265,15 @@ def shimmed(path: Path) -> list[str]:
 
 
 def write_shim(
-    path: Path, sync_delay_ms: int = 0, sync_errno: int = 0, sync_skipped: int = 0, clock_offset_ms: int = 0
+    path: Path,
+    sync_delay_ms: int = 0,
+    sync_errno: int = 0,
+    sync_skipped: int = 0,
+    clock_offset_ms: int = 0,
+    disk_kb_s: int = 0,
 ) -> None:
     descriptor = os.open(path, os.O_WRONLY | os.O_CREAT)  # never truncated, as it is mapped
-    os.write(descriptor, struct.pack("qqqq", sync_delay_ms, sync_errno, sync_skipped, clock_offset_ms))
+    os.write(descriptor, struct.pack("qqqqq", sync_delay_ms, sync_errno, sync_skipped, clock_offset_ms, disk_kb_s))
     os.close(descriptor)
 
 

@@ -1,6 +1,7 @@
 #include "sim/invariants.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "sim/vouch_invariants.hpp"
 
@@ -67,6 +68,7 @@ class Audit {
       check_missed();
       if (report_ != nullptr) {
         check_counts();
+        check_shed();
         check_overlaps();
         check_handover();
         check_expiries();
@@ -188,6 +190,20 @@ class Audit {
     demand(report_->complete == (report_->missing.empty() && !given_up()), "promise 3: `complete` is wrong");
   }
 
+  // Nobody has read what was shed, so its workers are listed. No event is said to be both counted and dropped.
+  void check_shed() const {
+    demand(report_->shed == report_->manifest.spec.shed, "promise 3: the report does not say what was shed");
+    std::map<WorkerId, std::uint64_t> lacking;
+    for (const auto& [id, segment] : history_.segments_of(window_)) {
+      const WorkerId worker = id.second.worker;
+      lacking[worker] += is_whole(id, segment) ? 0 : segment.recorded.events;
+      demand(id.first % kSlicesPerWindow >= report_->shed || !report_->counted.contains(id) || lists(worker),
+             "promise 3: worker {} has a slice that was shed, and is not listed", worker);
+    }
+    for (const auto& [worker, events] : report_->dropped_by_worker)
+      demand(events <= lacking[worker], "promise 3: worker {} lacks fewer events than it is said to", worker);
+  }
+
   // Invariant 2. A report can name only the workers that it has been told of; `missed` follows for the others.
   void check_registered() const {
     for (const auto& [id, segment] : history_.segments_of(window_)) {
@@ -268,6 +284,10 @@ class Audit {
       const History::Segment& segment = history_.segments.at(id);
       if (!segment.recorded.final) running[{id.first, id.second.worker}].push_back(&segment);
     }
+    auto may_displace = running;  // so does a segment that its source has shed
+    for (const auto& [id, segment] : history_.segments_of(window_)) {
+      if (id.first % kSlicesPerWindow < report_->shed) may_displace[{id.first, id.second.worker}].push_back(&segment);
+    }
     for (const History::SegmentId& id : report_->counted) {
       const History::Segment& segment = history_.segments.at(id);
       const Process& process = *segment.life->process;
@@ -292,7 +312,8 @@ class Audit {
         continue;
       }
       demand(lists(worker), "promise 3: worker {} is set aside and not listed", worker);
-      demand(!ranked || launch() == nullptr || process.launch != *launch() || std::ranges::any_of(beside, overlaps),
+      demand(!ranked || launch() == nullptr || process.launch != *launch() ||
+                 std::ranges::any_of(may_displace[{id.first, worker}], overlaps),
              "promise 3: worker {}'s slice {} is set aside for no cause", worker, id.first % kSlicesPerWindow);
     }
     demand(report_->analysed.empty() == report_->counted.empty(), "promise 3: all is set aside, and nothing analysed");
@@ -308,15 +329,18 @@ class Audit {
       present[{its.run, its.workers}].emplace(id.first, id.second.worker);
       any_stranger |= !is_known(*history_.segments.at(id).life->process, window_);
     }
-    const auto at_start = [this](const auto& slices) {
-      return std::distance(slices.begin(), slices.lower_bound({first_slice(window_) + 1, 0}));
+    const auto in_slice = [this](const auto& slices, int slice) {
+      return std::ranges::count(slices, first_slice(window_) + slice, &std::pair<SliceId, WorkerId>::first);
     };
     for (const auto& [name, slices] : present) {
       const wire::Launch other{name.first, name.second};
       if (other.run.empty() || launch()->run.empty() || other.run == launch()->run) continue;
       if (slices.size() < std::size_t{other.workers} * kSlicesPerWindow) continue;
-      // An elastic one has to begin the window with the most.
-      const auto has_more = [&, &own = slices](const auto& each) { return at_start(each.second) > at_start(own); };
+      // An elastic one has to begin the window with the most. It begins after whatever its sources shed.
+      const auto has_more = [&, &own = slices](const auto& each) {
+        return std::ranges::any_of(std::views::iota(0, report_->shed + 1),
+                                   [&](int slice) { return in_slice(each.second, slice) > in_slice(own, slice); });
+      };
       if (other.is_elastic() && (std::ranges::any_of(present, has_more) || any_stranger)) continue;
       Nanos other_began = kNever, analysed_began = 0;
       for (const Process& process : history_.processes) {
@@ -473,7 +497,8 @@ class Audit {
     const auto window = history_.segments_of(window_);
     return std::any_of(window.begin(), window.end(), [&](const auto& each) {
       const auto& [id, segment] = each;
-      return id.second.worker == worker && !(is_whole(id, segment) && report_->analysed.contains(id));
+      const bool shed = id.first % kSlicesPerWindow < report_->shed;
+      return id.second.worker == worker && (shed || !is_whole(id, segment) || !report_->analysed.contains(id));
     });
   }
 

@@ -18,6 +18,7 @@ peer::Node::Options options_of(const Machine& machine) {
   options.tolerate = machine.place.tolerate;
   options.split = machine.place.split;
   options.fleet_above = machine.settings.fleet_above;
+  options.least_shed_weight = machine.settings.least_shed_weight;
   return options;
 }
 

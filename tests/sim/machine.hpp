@@ -15,6 +15,7 @@ class Machine {
     store::ReportStore::Retention reports{.bytes = 4 * kMiB};
     MemoryBudget memory;
     std::size_t fleet_above = peer::Node::kFleetAbove;
+    std::optional<std::uint64_t> least_shed_weight;
   };
 
   // What it keeps through all its boots.

@@ -35,11 +35,13 @@ Report::Report(store::Published report, Seal seal, Nanos published_at)
   for (const simdjson::dom::element entry : json["missing"]) {
     const std::uint64_t worker = entry["worker"];
     missing[worker] = std::string_view(entry["reason"]);
+    dropped_by_worker[worker] = number_under(entry, "events");
     if (entry["terminated"].error() == simdjson::SUCCESS) terminated.insert(worker);
   }
   missed = workers_under(json, "missed");
   expired = workers_under(json, "expired");
   missed_from = number_under(json, "missed_from");
+  shed = static_cast<int>(number_under(json, "shed_ms") * kMillisecond / kSliceLength);
   events = number_under(json, "events");
   refused_events = number_under(json, "refused_events");
   for (const simdjson::dom::element worker : json["workers"]) {
@@ -61,6 +63,7 @@ std::string Report::describe() const {
   if (!missed.empty())
     text += fmt::format(", missed {} from {}", fmt::join(missed, " "), Stage::since_start(missed_from));
   for (const wire::SourceId source : manifest.expired_sources) text += fmt::format(", source {:x} expires", source);
+  if (shed > 0) text += fmt::format(", {} slices shed", shed);
   if (manifest.spec.given_up) text += ", given up";
   if (manifest.spec.handed_over) text += ", handed over";
   return text;

@@ -33,7 +33,8 @@ struct Report {
   std::set<WorkerId> missed, expired, terminated;
   WindowId missed_from = 0;
   std::uint64_t events = 0, refused_events = 0;
-  std::map<WorkerId, std::uint64_t> events_by_worker;
+  std::map<WorkerId, std::uint64_t> events_by_worker, dropped_by_worker;
+  int shed = 0;  // slices
 };
 using Reports = std::map<WindowId, Report>;
 

@@ -4,6 +4,7 @@
 // upkeep.hpp. With --elastic, jobs declare no workers, and most have a coordinator. With --placed and
 // --placed-upkeep, the cluster has zones, tolerates two failures or splits its jobs, and peers fail together. With
 // --fleet before all else, there are more jobs, and few are enough to make the cluster a fleet (cluster/keeping.hpp).
+// With --overload, any of those runs of faults happens while the cluster cannot keep up, and sheds.
 //
 // A run injects faults, heals them, demands that the cluster recovers, ends the jobs, and then checks every report.
 #include <spdlog/spdlog.h>
@@ -13,6 +14,7 @@
 
 #include "sim/early_reader.hpp"
 #include "sim/faults.hpp"
+#include "sim/overload.hpp"
 #include "sim/upkeep.hpp"
 
 namespace holdup::sim {
@@ -26,18 +28,21 @@ constexpr Nanos kGrace = 6 * kSecond;         // is added to that while a worker
 constexpr Nanos kExpiry = 60 * kSecond;
 
 // No report may be evicted, however long the run.
-Machine::Settings room_for_reports(int pace) {
+Machine::Settings settings_for(int pace, bool overloaded) {
   Machine::Settings settings;
   settings.reports.bytes *= 1 + pace / 10;
+  if (overloaded) settings.least_shed_weight = 1;
   return settings;
 }
 
 class Run {
  public:
-  Run(std::uint64_t seed, bool narrated, bool crowded, bool elastic = false, bool laid_out = false)
+  Run(std::uint64_t seed, bool narrated, bool crowded, bool elastic = false, bool laid_out = false,
+      bool overloaded = false)
       : stage_(seed, narrated),
         crowded_(crowded),
         elastic_(elastic),
+        overloaded_(overloaded),
         layout_(laid_out ? Layout::draw(stage_.random) : Layout{}) {}
 
   // Returns a fingerprint of all that happened. Throws Violation.
@@ -55,11 +60,17 @@ class Run {
     if (prompt_) stage_.world.run_for(kWindowLength - stage_.world.now() % kWindowLength);
     const bool staggered = !prompt_ && !launches_only_ && stage_.random.one_in(lives_only_ ? 2 : 5);
     for (Job& job : cluster_.jobs) job.begin_run(staggered ? kStagger : 0);
+    for (std::int64_t ticks = overloaded_ ? stage_.random.between(40, 160) : 0; ticks > 0; --ticks) {
+      overload_.sustain();
+      tick();
+    }
     for (const Nanos end = stage_.world.now() + stage_.random.between(4, 20) * kSecond * pace_;
          stage_.world.now() < end;) {
+      if (overloaded_) overload_.sustain();
       faults_.inject();
       tick();
     }
+    if (overloaded_) overload_.end();
     faults_.heal();
     tick();
     const WindowId healed = window_at(stage_.world.now());
@@ -173,20 +184,21 @@ class Run {
   }
 
   Stage stage_;
-  const bool crowded_, elastic_;
+  const bool crowded_, elastic_, overloaded_;
   const Layout layout_;
-  const bool singly_ = !crowded_ && stage_.random.one_in(layout_.is_plain() ? 5 : 3);
+  const bool singly_ = !crowded_ && !overloaded_ && stage_.random.one_in(layout_.is_plain() ? 5 : 3);
   const bool launches_only_ = !singly_ && stage_.random.one_in(crowded_ ? 4 : 6);
   const bool sources_only_ = !singly_ && !launches_only_ && stage_.random.one_in(crowded_ ? 4 : 6);
-  const bool lives_only_ = !singly_ && !peers_well() && stage_.random.one_in(5);
+  const bool lives_only_ = !singly_ && !overloaded_ && !peers_well() && stage_.random.one_in(5);
   const bool prompt_ = singly_ || (lives_only_ && stage_.random.one_in(crowded_ ? 2 : 5));
   // A few runs are long enough to close silent jobs, trim spans, and leave holes between them.
   const int pace_ =
       !crowded_ && stage_.random.one_in(lives_only_ ? 20 : 100) ? static_cast<int>(stage_.random.between(5, 40)) : 1;
   Cluster cluster_{stage_, !crowded_ && !singly_ && !peers_well() && !lives_only_ && stage_.random.one_in(3),
-                   room_for_reports(pace_), layout_};
+                   settings_for(pace_, overloaded_), layout_};
   Oracle& oracle_ = cluster_.oracle;
   Faults faults_{cluster_, singly_, pace_};
+  Overload overload_{cluster_};
   EarlyReader early_reader_{cluster_};
   bool settled_ = false;  // as of the last tick
 };
@@ -199,6 +211,10 @@ std::uint64_t play_elastic(std::uint64_t seed, bool narrated) {
 
 std::uint64_t play_placed(std::uint64_t seed, bool narrated) {
   return Run(seed, narrated, seed % 7 == 0, seed % 5 == 0, true).play();
+}
+
+std::uint64_t play_overload(std::uint64_t seed, bool narrated) {
+  return Run(seed, narrated, seed % 2 == 0, seed % 3 == 0, seed % 5 == 0, true).play();
 }
 
 std::string crash_notice;
@@ -228,6 +244,7 @@ int main(int argc, char** argv) {
   const std::map<std::string_view, decltype(&holdup::sim::play_faults)> kinds{
       {"--upkeep", holdup::sim::play_upkeep},
       {"--lives", holdup::sim::play_lives},
+      {"--overload", holdup::sim::play_overload},
       {"--placed", holdup::sim::play_placed},
       {"--placed-upkeep", holdup::sim::play_placed_upkeep},
       {"--elastic", holdup::sim::play_elastic}};
@@ -237,7 +254,8 @@ int main(int argc, char** argv) {
   if (kind != kinds.end()) arguments = arguments.subspan(1);
   if (arguments.empty() || arguments.size() > 2) {
     fmt::print(stderr,
-               "usage: simulate [--fleet] [--upkeep|--lives|--elastic|--placed|--placed-upkeep] FIRST COUNT, or a SEED "
+               "usage: simulate [--fleet] [--upkeep|--lives|--elastic|--overload|--placed|--placed-upkeep] FIRST "
+               "COUNT, or a SEED "
                "in place of those two\n");
     return 2;
   }

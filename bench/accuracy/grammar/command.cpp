@@ -61,6 +61,7 @@ std::string misses_of(const Exam& exam, const std::vector<Verdict>& verdicts, co
 std::optional<Exam> set_exam(std::uint64_t seed, const Request& request) {
   std::optional<Exam> exam = set_exam(seed, request.grammar, request.wanted, request.telling);
   if (exam) exam->trial.elastic = request.elastic;
+  if (exam) exam->trial.shed = request.shed;
   return exam;
 }
 

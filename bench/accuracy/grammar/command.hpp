@@ -26,6 +26,7 @@ struct Request {
   Bounds bounds;
   unsigned telling = 0;  // the percentage of jobs that have each of the optional fields
   bool elastic = false;  // as in Trial
+  int shed = 0;          // likewise
   std::string program;   // another build's `holdup`, to analyse the jobs in place of this build's engine
 };
 

@@ -8,6 +8,8 @@
 namespace holdup::analysis {
 namespace {
 
+constexpr int kStepsForSpeed = 2, kStepsForLoads = 8;
+
 // A path that lies on no worker says nothing.
 Nanos follow_path_step(Nanos now, Nanos before) { return now == 0 ? before : std::max(now, before / 2); }
 
@@ -39,6 +41,10 @@ bool driver_withholds(const Case& now) {
   });
 }
 
+Nanos usual_step_of(const Case& now) {
+  return now.before.harmed && now.before.usual_step > 0 ? std::min(now.before.usual_step, now.step) : now.step;
+}
+
 }  // namespace
 
 Case::Case(const Observation& observation, const Past& past)
@@ -67,6 +73,10 @@ Case::Case(const Observation& observation, const Past& past)
                                                      : first.votes > 0 && ratio(first.carried, first.votes) < kKeepsUp);
   withholds = driver_withholds(*this);
 }
+
+bool Case::shows_speed() const { return seen.covers(kStepsForSpeed * usual_step_of(*this)); }
+
+bool Case::shows_loads() const { return seen.covers(kStepsForLoads * usual_step_of(*this)); }
 
 bool Case::accuses(const Culprit& culprit) const {
   return std::ranges::any_of(before.tracks,
@@ -115,6 +125,7 @@ bool Case::is_preparing() const {
 }
 
 bool Case::is_blind() const {
+  if (seen.spec.shed > 0) return true;
   const auto marks = [](const Member& member) { return member.life == Life::marking; };
   const auto marks_in_sight = [&](WorkerId id) {
     return marks(members[id]) && (members[id].is_whole() || seen.workers[id].total(&WorkerSummary::outputs) > 0);

@@ -42,6 +42,9 @@ struct Case {
   bool is_input(WorkerId id, std::string_view op) const {
     return members.at(id).source && !split_op(op).system.empty();
   }
+  // If slices were shed, the rest may hold any part of a long step. Costs and delays are true all the same.
+  bool shows_speed() const;
+  bool shows_loads() const;
   bool is_flat_out() const { return !keeps_up && of_window(active) >= kFlatOut; }
   // Whether it stood accused in the last window.
   bool accuses(const Culprit& culprit) const;
@@ -53,8 +56,8 @@ struct Case {
   // How the number of workers whose events are lacking compares with that of the others.
   std::strong_ordering missing_against_rest() const;
   bool mostly_missing() const { return std::is_gt(missing_against_rest()); }
-  // Whether so much is lacking that a window without a finding is no all-clear: half of the workers or of the path, or
-  // all the outputs.
+  // Whether so much is lacking that a window without a finding is no all-clear: half of the workers or of the path,
+  // all the outputs, or any slice of every worker.
   bool is_blind() const;
   // One worker has run alone so far, as a driver does before its first task.
   bool is_preparing() const;

@@ -41,7 +41,7 @@ void learn_window(const Case& now, Verdict& verdict) {
   const bool harmed = next.harmed || now.mostly_missing();
   // A phase may be one long run, whose length is not known until it ends.
   const bool mid_run = verdict.symptom.unsettled && now.seen.total(&WorkerSummary::events) == 0;
-  const bool well = !harmed && !verdict.symptom.in_doubt && !mid_run &&
+  const bool well = !harmed && !verdict.symptom.in_doubt && !mid_run && now.shows_speed() &&
                     (!is_suspicious(verdict.symptom, next) || has_begun_nothing(now, next));
   // A job may idle for long before its work begins.
   if (next.lessons == 0 && (now.seen.total(&WorkerSummary::busy) < kWindowLength / 200 || now.is_preparing())) {

@@ -21,6 +21,9 @@ class Stall : WaitGraph {
                             &Stall::named_link, &Stall::absent, &Stall::link_in_line, &Stall::ended_early,
                             &Stall::quiet_sources, &Stall::any_link, &Stall::mismatched, &Stall::idle_blocker}) {
       std::vector<Finding> found = (this->*kind)();
+      // In what was shed, a source may have sent, or another message may have been lost.
+      if (seen_.spec.shed > 0)
+        std::erase_if(found, [](const Finding& f) { return f.guessed || f.culprit.kind == Trouble::starved; });
       std::ranges::stable_sort(found, std::greater(), [](const Finding& f) { return f.evidence.value; });
       if (found.size() > kMostNamed) found.resize(kMostNamed);
       if (!found.empty()) return found;
@@ -79,6 +82,7 @@ class Stall : WaitGraph {
         now_.members, [](const Member& member) { return member.is_live() && member.silent_slices == 0; });
     const std::set<WorkerId> late = find_late(now_, symptom_);
     const bool present_explain_it = !seen_.spec.quiet.empty() && has_a_root_in_sight();
+    const bool mostly_missing = now_.mostly_missing();
     std::array<std::vector<Finding>, 3> found;  // by how sure it is
     for (const WorkerId id : workers_) {
       const Member& member = now_.members[id];
@@ -90,7 +94,7 @@ class Stall : WaitGraph {
                                   (now_.before.stopped || silence < kRateSteps * kWindowLength);
       const bool missed =
           ended_the_rest || halted(id) || misses_outputs(id) ||
-          (member.heard.known && member.heard.since() >= now_.overdue(member.heard.usual()) && !now_.mostly_missing());
+          (member.heard.known && member.heard.since() >= now_.overdue(member.heard.usual()) && !mostly_missing);
       const auto waited = awaited_.find(id);
       const bool awaited = waited != awaited_.end() && 2 * waited->second >= now_.step;
       // What it sent before may still be read for a while.

@@ -187,6 +187,7 @@ std::vector<Finding> find_suspects(const Case& now, const Symptom& symptom, Past
     find_cause(now, suspect);
     suspect.guessed |= suspect.culprit.is_link() && suspect.direction_unsure && !was_confirmed(now, suspect);
   }
+  if (!now.shows_loads()) std::erase_if(suspects, [](const Finding& f) { return f.cause == Cause::more_work; });
   if (const auto network = find_slow_collectives(now, symptom, suspects, next)) suspects.push_back(*network);
   if (const std::optional<Finding> shrunk = find_shrunk_stage(now, symptom, next)) suspects.push_back(*shrunk);
   return suspects;

@@ -335,7 +335,7 @@ bool is_young_and_no_slower(const JobPast& job, const Symptom& symptom) {
 
 Symptom measure_symptom(const Case& now, Past& next) {
   Symptom symptom;
-  measure_speed(now, next.job, symptom);
+  now.shows_speed() ? measure_speed(now, next.job, symptom) : next.job.forget_slices();
   // Only records, or calls to an outside system, show that a job which sends less is still at the same work.
   const auto is_measured = [](const auto& stage) {
     return (stage.second.counts_records || !split_op(stage.first).system.empty()) &&

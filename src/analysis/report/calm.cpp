@@ -73,9 +73,20 @@ Words describe_calm(const Case& now, const Verdict& verdict) {
     return {"holdup could not analyse this window, through a fault of its own. Its events are only counted.",
             "Restart nothing on this evidence. Export the window, and send it with a bug report."};
   }
+  const char* const kOverloadAdvice =
+      "Restart nothing on this evidence. Give holdup more peers, or record fewer events.";
+  if (now.seen.spec.unanalysed == Unanalysed::overload)
+    return {"holdup is overloaded, and passed over this window. Its events are only counted.", kOverloadAdvice};
   if (verdict.abstained) {
     return {"holdup could not judge this window, through a fault of its own. The path is as measured.",
             "Restart nothing on this evidence. Export the window, and send it with a bug report."};
+  }
+  if (now.seen.spec.shed > 0) {
+    return {
+        fmt::format(
+            "holdup is overloaded, and analysed only {} of this second. No fault shows in that, which is no all-clear.",
+            duration(kWindowLength - now.seen.spec.shed * kSliceLength)),
+        kOverloadAdvice};
   }
   const std::ptrdiff_t missing = count_missing(now);
   const std::string lacking = describe_missing(now);

@@ -17,8 +17,11 @@ std::optional<std::uint64_t> refused_events_of(const WindowSpec& spec, WorkerId 
   return found != spec.refused_events.end() && found->first == number ? std::optional(found->second) : std::nullopt;
 }
 
-Member::Absence listed_absence(const Member& member) {
-  return member.written_off > 0 ? Member::Absence::silent : member.absence;
+// What was shed may have told of drops, even if it was all delivered.
+Member::Absence listed_absence(const Case& now, WorkerId id) {
+  const Member& member = now.members[id];
+  if (member.written_off > 0) return Member::Absence::silent;
+  return member.is_whole() && now.seen.workers[id].shed ? Member::Absence::dropped : member.absence;
 }
 
 // A worker is listed once, for its own gap if it has one.
@@ -27,10 +30,10 @@ void write_missing_worker(const Case& now, WorkerId number, JsonWriter& json) {
   const std::optional<WorkerId> id = now.seen.numbering.index(number);
   json.open_object();
   json.number("worker", number);
-  if (!id || listed_absence(now.members[*id]) == Member::Absence::none) {
+  if (!id || listed_absence(now, *id) == Member::Absence::none) {
     json.string("reason", "refused");
   } else {
-    json.string("reason", listed_absence(now.members[*id]) == Member::Absence::silent ? "silent" : "dropped");
+    json.string("reason", listed_absence(now, *id) == Member::Absence::silent ? "silent" : "dropped");
     json.number_if_any("events", now.seen.workers[*id].total(&WorkerSummary::lost_events));
     json.flag("terminated", now.seen.is_among(spec.terminated, *id));
   }
@@ -114,7 +117,7 @@ void write_gaps(const Case& now, JsonWriter& json) {
   std::vector<WorkerId> listed = spec.refused, conflicts;
   for (const WorkerId id : now.seen.ids()) {
     if (now.seen.workers[id].ever(&WorkerSummary::conflict)) conflicts.push_back(now.seen.number(id));
-    if (listed_absence(now.members[id]) != Member::Absence::none) listed.push_back(now.seen.number(id));
+    if (listed_absence(now, id) != Member::Absence::none) listed.push_back(now.seen.number(id));
   }
   json.boolean("complete", listed.empty() && !spec.given_up);
   json.open_array("missing");
@@ -125,8 +128,11 @@ void write_gaps(const Case& now, JsonWriter& json) {
   json.number_if_any("missed_from", spec.missed_from);
   json.numbers_if_any("expired", spec.expired);
   json.flag("given_up", spec.given_up);
-  if (spec.unanalysed != Unanalysed::no)
-    json.string("unanalysed", spec.unanalysed == Unanalysed::too_large ? "too_large" : "fault");
+  json.number_if_any("shed_ms", spec.shed * kSliceLength / kMillisecond);
+  if (const Unanalysed why = spec.unanalysed; why != Unanalysed::no)
+    json.string("unanalysed", why == Unanalysed::too_large  ? "too_large"
+                              : why == Unanalysed::overload ? "overload"
+                                                            : "fault");
   json.numbers_if_any("conflicts", conflicts);
 }
 

@@ -109,6 +109,10 @@ std::vector<Member> update_habits(const Observation& seen, const std::set<std::s
     member.input.add(worker, {&WorkerSummary::idle}, learn, whole);
     member.entries.add(worker, {&WorkerSummary::entries}, learn, whole);
     if (!whole) member.outputs.gap = member.input.gap = member.entries.gap = 0;
+    // What is rare may have happened in the slices that were shed.
+    for (Rhythm* rhythm : {&member.heard, &member.outputs, &member.input, &member.entries}) {
+      if (worker.shed && whole && !seen.covers(kSeldom * rhythm->usual())) rhythm->gap = 0;
+    }
     if (learn && worker.total(&WorkerSummary::idle) >= kWindowLength / 50) {
       member.source |= 2 * worker.total(&WorkerSummary::sent) > worker.total(&WorkerSummary::received);
     }

@@ -74,7 +74,7 @@ const segment::Names& names_of(const WorkerFacts& worker, const Member& member, 
   const segment::Names none;
   const segment::Names& before = member.names;
   if (member.absence != Member::Absence::silent) {
-    return worker.names == none && !worker.ever(&WorkerSummary::born) ? before : worker.names;
+    return worker.names == none && (worker.shed || !worker.ever(&WorkerSummary::born)) ? before : worker.names;
   }
   if (worker.opening_names != none) return worker.opening_names;
   return before != none && (was_alive || worker.names == none) ? before : worker.names;

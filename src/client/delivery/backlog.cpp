@@ -26,12 +26,12 @@ Blob gap_note(const Blob& original) {
 
 }  // namespace
 
-void Backlog::add(Blob bytes) {
+void Backlog::add(Blob bytes, Nanos ready_at) {
   const segment::Header header = segment::peek(bytes.view());
   auto last = lots_.lower_bound({header.slice + 1, 0});
   const bool joins = last != lots_.begin() && (--last)->first.first == header.slice &&
                      shrinkable_.contains(last->first) && last->second.bytes < kFullLotBytes;
-  if (!joins) last = lots_.try_emplace({header.slice, next_serial_++}).first;
+  if (!joins) last = lots_.emplace(LotId(header.slice, next_serial_++), Lot{.ready_at = ready_at}).first;
   const std::size_t added = cost(last->second.parcels.emplace_back(std::move(bytes), header));
   last->second.divided_for = 0;
   last->second.bytes += added;
@@ -50,6 +50,21 @@ void Backlog::trim(std::size_t budget_bytes) {
     } else {
       remove(lots_.begin(), Fate::dropped);
     }
+  }
+}
+
+void Backlog::shed(int slices, const OnShrunk& announce) {
+  for (auto id = shrinkable_.begin(); slices > 0 && id != shrinkable_.end();) {
+    const auto lot = lots_.find(*id++);
+    if (lot->first.first % kSlicesPerWindow >= slices) continue;
+    for (Parcel& parcel : lot->second.parcels) {
+      if (parcel.header.final) continue;
+      announce(parcel.header);
+      shrinkable_bytes_ -= cost(parcel);
+      settle(lot->second, parcel, Fate::dropped);
+    }
+    std::erase_if(lot->second.parcels, [](const Parcel& parcel) { return parcel.settled; });
+    if (lot->second.parcels.empty()) remove(lot, Fate::dropped);
   }
 }
 
@@ -83,6 +98,7 @@ Backlog::Lots::iterator Backlog::divide(Lots::iterator lot, const wire::Span& sp
     if (shrinkable) shrinkable_.insert(id);
     Lot& part = lots_[id];
     part.divided_for = stream;
+    part.ready_at = lot->second.ready_at;
     part.held_until = lot->second.held_until;
     part.bytes += cost(part.parcels.emplace_back(std::move(parcel.bytes), parcel.header));
   }

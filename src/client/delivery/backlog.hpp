@@ -14,7 +14,7 @@ namespace holdup::client {
 
 enum class Fate : std::uint8_t {
   acknowledged,  // on a quorum of disks
-  dropped,       // given up to stay within the budget
+  dropped,       // given up to stay within the budget, or shed
   refused,       // too few holders can still store it
 };
 
@@ -42,6 +42,7 @@ struct Lot {
   std::size_t bytes = 0;
   StreamId stream = 0;       // 0 until it is first sent; from then on its parcels never change or move
   StreamId divided_for = 0;  // the stream in which its parcels are known to share a shard
+  Nanos ready_at = 0;        // when it was begun, in cluster time
   Nanos held_until = 0;      // its first send waits so long, to spread the sources of a split job
   std::array<Attempt, wire::kMostHolders> attempts;
 };
@@ -61,8 +62,11 @@ class Backlog {
   Backlog(OnSettled on_settled, OnShrunk on_shrunk)
       : on_settled_(std::move(on_settled)), on_shrunk_(std::move(on_shrunk)) {}
 
-  void add(Blob bytes);
+  void add(Blob bytes, Nanos ready_at = 0);
   void trim(std::size_t budget_bytes);
+  // Drops what was never sent of the first so many slices of each window, but for the segments that end a life.
+  // `announce` hears of each before it is settled.
+  void shed(int slices, const OnShrunk& announce);
   // Replaces a lot with one for each of its shards, if it has several. Returns the slice's next lot then, and else
   // itself.
   Lots::iterator divide(Lots::iterator lot, const wire::Span& span, StreamId stream);

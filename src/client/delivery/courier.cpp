@@ -71,9 +71,10 @@ void Courier::submit(std::vector<Blob> segments) {
 
 void Courier::take(std::vector<Blob> segments) {
   begin_work();
+  const Nanos now = locator_.present();
   for (Blob& segment : segments) {
     sources_.add(segment);
-    backlog_.add(std::move(segment));
+    backlog_.add(std::move(segment), now);
   }
   backlog_.trim(options_.budget_bytes);
 }
@@ -140,6 +141,7 @@ void Courier::tick() {
 
 void Courier::pump() {
   if (turned_away_) backlog_.clear(Fate::refused);
+  backlog_.shed(caller_.directory().shed_of(stream()).slices, [this](const auto& header) { sources_.shed(header); });
   const bool any_full =
       std::ranges::any_of(caller_.directory().peers(), [](const auto& peer) { return peer.second.wants_offer(); });
   while (std::optional<Blob> watermark = sources_.next_watermark(dispatcher_.open_from(), any_full)) {

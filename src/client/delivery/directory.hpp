@@ -65,6 +65,9 @@ class Directory {
   // Keeps the latest span in any case, for the peers that it names.
   void forget_before(WindowId window);
   const wire::Span* span_of(WindowId window) const;
+  wire::Shed shed_of(StreamId stream) const {
+    return spans_.empty() ? wire::Shed{} : spans_.rbegin()->second.shed_of(stream);
+  }
   WindowId last_window() const { return spans_.empty() ? 0 : spans_.rbegin()->second.last; }
 
   PeerHealth& peer(const wire::Address& address) { return peers_[address]; }

@@ -13,6 +13,9 @@ using wire::PutStatus;
 
 // When no holder has had room for so many, the rest of the backlog is left for later.
 constexpr int kMostWaitingLots = 64;
+// What has been sent can no longer be shed, and watermarks queue behind it. So an overloaded job sends only so far
+// ahead.
+constexpr int kMostSlicesInOverload = 8;
 // Peers back off, and lots do not, so that the oldest lot is the first to be offered when there is room again.
 constexpr Nanos kRetryAfter = 50 * kMillisecond;
 constexpr Nanos kHopelessAfter = 800 * kMillisecond;  // past slow; then even a slow third holder is worth trying
@@ -133,7 +136,9 @@ void Dispatcher::gather(std::size_t room_bytes) {
 void Dispatcher::dispatch_all(WindowId before) {
   if (stream_ == 0) return;
   Consignments unsent;
-  int waiting = 0;
+  int waiting = 0, slices_in_flight = 0;
+  SliceId last_in_flight = 0;
+  const bool overloaded = directory_.shed_of(stream_).raised != 0;
   for (auto lot = backlog_.lots().begin(); lot != backlog_.lots().end() && waiting < kMostWaitingLots;) {
     const SliceId slice = lot->first.first;
     // A reply that is still on its way may yet acknowledge a slice that has since been sealed.
@@ -144,6 +149,7 @@ void Dispatcher::dispatch_all(WindowId before) {
     }
     // An outage may have left hours of lots with no span.
     if (window_of(slice) >= before || window_of(slice) > directory_.last_window()) break;
+    if (overloaded && slices_in_flight == kMostSlicesInOverload && slice != last_in_flight) break;
     const wire::Span* span = directory_.span_of(window_of(slice));
     if (slice >= open_from_ && span != nullptr) {
       const Backlog::LotId whole = lot->first;
@@ -151,6 +157,7 @@ void Dispatcher::dispatch_all(WindowId before) {
       if (lot->first != whole) continue;
       dispatch(lot, *span, unsent);
     }
+    if (lot->second.in_flight() && std::exchange(last_in_flight, slice) != slice) ++slices_in_flight;
     waiting += span != nullptr && lot->second.stream == 0 && loop_.now() >= lot->second.held_until ? 1 : 0;
     ++lot;
   }
@@ -207,7 +214,7 @@ Dispatcher::Consignment Dispatcher::consign(Backlog::Lots::iterator lot, int hol
   const bool offering = is_only_offered(lot->second, directory_.peer(peer));
   Shipment shipment{lot->first, stream_, holder, quorum, peer, loop_.now(), offering ? 0 : lot->second.bytes};
   shipment.past_back_off = passes_back_off(lot->second, directory_.peer(peer));
-  wire::Put request{.stream = stream_, .workers = workers_, .source = source_};
+  wire::Put request{.stream = stream_, .workers = workers_, .source = source_, .ready_at = lot->second.ready_at};
   for (std::size_t i = 0; i < lot->second.parcels.size(); ++i) {
     const Parcel& parcel = lot->second.parcels[i];
     if (!parcel.owed_to(holder)) continue;

@@ -98,6 +98,12 @@ void Source::close(Nanos at) {
   last_ = std::max({window_at(at), next_, slices_.empty() ? 0 : window_of(slices_.rbegin()->first)});
 }
 
+void Source::shed(const segment::Header& header) {
+  const auto slice = slices_.find(header.slice);
+  if (slice != slices_.end() && segment::process_of(header.key.incarnation) == identity_.process)
+    slice->second.shed.emplace_back(header.key, header.events);
+}
+
 void Source::settle(const segment::Header& header, bool acknowledged) {
   const WindowId window = window_of(header.slice);
   if (segment::is_envelope(header.key)) {
@@ -138,19 +144,28 @@ wire::Statement Source::statement(StatementKind kind, WindowId window) const {
 
 std::vector<wire::Recorded> Source::recorded_in(WindowId window) const {
   const SliceId first = first_slice(window), end = first_slice(window + 1);
-  std::map<segment::Key, unsigned> masks;
-  const auto name = [&](segment::Key key, SliceId slice) { masks[key] |= 1U << static_cast<unsigned>(slice - first); };
+  std::map<segment::Key, wire::Recorded> by_key;
+  const auto bit = [&](SliceId slice) {
+    return static_cast<std::uint16_t>(1U << static_cast<unsigned>(slice - first));
+  };
+  const auto name = [&](segment::Key key, SliceId slice) {
+    by_key.try_emplace(key, key.worker, key.incarnation).first->second.slices |= bit(slice);
+  };
   for (const auto& [slice, contents] : std::ranges::subrange(slices_.lower_bound(first), slices_.lower_bound(end))) {
     for (const segment::Key key : contents.segments) name(key, slice);
+    for (const auto& [key, events] : contents.shed) {
+      const auto own = by_key.find(key);
+      if (own == by_key.end()) continue;
+      own->second.shed |= bit(slice);
+      own->second.shed_events += events;
+    }
   }
   for (const auto& [key, life] : running_) {
     for (SliceId slice = std::max(life.cut_to, first); slice < end; ++slice) name(key, slice);
   }
   std::vector<wire::Recorded> recorded;
-  recorded.reserve(masks.size());
-  for (const auto& [key, mask] : masks) {
-    recorded.push_back({key.worker, key.incarnation, static_cast<std::uint16_t>(mask)});
-  }
+  recorded.reserve(by_key.size());
+  for (const auto& [key, each] : by_key) recorded.push_back(each);
   return recorded;
 }
 

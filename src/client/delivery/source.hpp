@@ -40,6 +40,8 @@ class Source {
   void cut_through(SliceId before) { cut_before_ = std::max(cut_before_, before); }
   // Fails the running lives. The goodbye is for that time's window, or for the last in which anything happened.
   void close(Nanos at);
+  // A segment will never be sent, as the cluster has asked. It is settled afterwards, like any other.
+  void shed(const segment::Header& header);
   // Of any segment or watermark. It passes over those of other sources.
   void settle(const segment::Header& header, bool acknowledged);
 
@@ -87,6 +89,7 @@ class Source {
   using Lives = std::map<WorkerId, Life>;
   struct Slice {
     std::vector<segment::Key> segments;
+    std::vector<std::pair<segment::Key, std::uint32_t>> shed;  // of those, with their events
     Lives changes;
   };
 

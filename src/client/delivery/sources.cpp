@@ -52,6 +52,10 @@ void Sources::close(Nanos at) {
   for (Source& source : all_) source.close(at);
 }
 
+void Sources::shed(const segment::Header& header) {
+  for (Source& source : all_) source.shed(header);
+}
+
 void Sources::settle(const segment::Header& header, bool acknowledged) {
   for (Source& source : all_) source.settle(header, acknowledged);
 }

@@ -25,6 +25,7 @@ class Sources {
   void take_back(const wire::Life& life, Nanos at);
   void cut_through(SliceId before);
   void close(Nanos at);
+  void shed(const segment::Header& header);
   void settle(const segment::Header& header, bool acknowledged);
   std::optional<wire::Life> life(segment::Key key) const;
 

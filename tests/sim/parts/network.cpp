@@ -95,7 +95,15 @@ void Network::call(const wire::Address& to, wire::Frame request, Nanos timeout, 
   loop_.after(timeout, [call] {
     if (call->respond) call->finish(wire::failure("no answer in time"));
   });
-  fabric_.carry(address_, call->to, [&fabric = fabric_, call] { fabric.deliver(call); });
+  const auto send = [&fabric = fabric_, call] {
+    fabric.carry(call->from, call->to, [&fabric, call] { fabric.deliver(call); });
+  };
+  if (!fabric_.blob_time.contains(address_) || call->request.blobs.empty()) return send();
+  Nanos& free_at = fabric_.free_at_[{address_, call->to}];
+  const Nanos wait = std::max<Nanos>(free_at - fabric_.world_.now(), 0);
+  if (wait >= timeout) return;  // its connection would have been dropped
+  free_at = fabric_.world_.now() + wait + fabric_.blob_time.at(address_) * std::ssize(call->request.blobs);
+  loop_.after(free_at - fabric_.world_.now(), send);
 }
 
 void Network::serve(Handler handler) {

@@ -28,6 +28,7 @@ class Fabric {
 
   Nanos delay = 200 * kMicrosecond;
   std::map<wire::Address, Nanos> extra_delay;  // to and from a machine
+  std::map<wire::Address, Nanos> blob_time;    // by caller: each blob of a request takes so long on its link, in turn
   std::uint64_t loss_odds = 0;                 // one frame in so many vanishes
   std::uint64_t break_odds = 0;                // one frame in so many fails its call, whether or not it arrives
   // By caller and name: the machine that has the address which the caller's name service still gives for that name.
@@ -47,6 +48,7 @@ class Fabric {
   std::map<wire::Address, Network*> listeners_;
   std::multiset<Link> cuts_;
   std::multimap<Link, std::pair<Nanos, World::Callback>> held_;  // since when
+  std::map<Link, Nanos> free_at_;
   std::set<wire::Address> dark_;
 };
 

@@ -39,7 +39,7 @@ Loop::Loop(World& world)
       gate_(world.gates_.emplace_back(std::make_unique<World::Gate>()).get()),
       origin_(world.now() - world.random.between(kSecond, 100'000 * kSecond)) {}
 
-void Loop::offload(wire::Lane lane, StreamId /*stream*/, Callback work, Callback done) {
+void Loop::offload(wire::Lane lane, StreamId stream, Callback work, Callback done) {
   Nanos delay = world_.random.delay(lane >= wire::Lane::survey ? analysis_delay : disk_delay);
   if (lane < wire::Lane::survey) delay += std::max<Nanos>(disk_hangs_until_ - now(), 0);
   if (lane == wire::Lane::disk) delay += read_delay;
@@ -50,7 +50,8 @@ void Loop::offload(wire::Lane lane, StreamId /*stream*/, Callback work, Callback
   if (lane == wire::Lane::commit) queue_on(commit_lane_free_at_, delay);
   if (lane == wire::Lane::survey) {
     ++surveys;
-    if (survey_time > 0) queue_on(survey_lane_free_at_, world_.random.between(survey_time / 2, survey_time * 3 / 2));
+    if (survey_time > 0 && (light_stream == 0 || stream != light_stream))
+      queue_on(survey_lane_free_at_, world_.random.between(survey_time / 2, survey_time * 3 / 2));
   }
   after(delay, [this, work = std::move(work), done = std::move(done)]() mutable {
     work();

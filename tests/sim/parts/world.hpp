@@ -95,7 +95,8 @@ class Loop final : public wire::Loop {
   Nanos disk_delay = kMillisecond;
   Nanos read_delay = 0;  // is added to that for all but commits
   Nanos analysis_delay = kMillisecond;
-  Nanos survey_time = 0;  // if set, surveys take about this long each, one after another
+  Nanos survey_time = 0;      // if set, surveys take about this long each, one after another
+  StreamId light_stream = 0;  // whose surveys are spared that
   std::uint64_t surveys = 0;
 
  private:

@@ -1,0 +1,82 @@
+# Shedding
+
+**Problem.** Above 100% load the cluster never caught up. Sources' buffers overflowed at different moments, so reports
+ended late *and* too ragged to judge. The goal was an answer in 10 s at 150% load, whole reports 15 s after it, and 3 s
+for a small job beside it. [docs/overload.md](../docs/overload.md) says what was built.
+
+## What to drop
+
+| option | verdict |
+|---|---|
+| Some workers | Paths cross all of them. |
+| Whole windows, such as one in three | Every third verdict would be `unknown`, and the judge needs windows in a row. Used only for a backlog. |
+| The same slices of each window, each replaced by a note of its count | The first version. It saves nothing that is paid for each segment, which with the lazy engine is most of the cost. |
+| The same slices, with nothing sent for them | Chosen. A watermark already says what a source recorded, so it can say what was shed, and a dead worker is still noticed. |
+
+The last slices of a window are kept, in one run, as the judge reads the workers' state at its end.
+
+## Where the decision lives
+
+| option | verdict |
+|---|---|
+| Each holder refuses what it has no time for | They do not refuse the same, and the bytes have crossed the network by then. |
+| In the job's record, at each seal | Seals stand still just when a disk or link is short. |
+| A ledger key of its own | Another transaction, and another message to sources. |
+| In the span | Chosen. It is written every second anyway, and no source can send without it. |
+
+The controller measures only outcomes. Idle time means little on a shared machine, and costs per event change with
+every engine.
+
+## Why the first version took 12 to 13 s
+
+- A decision held only for its own span's windows, so it took effect two windows *after* the backlog. Now the latest
+  span's holds for all that is not done. Sources need not agree, since the seal counts whatever arrived.
+- Counting a skipped window read its slices. The holders' lists have the counts.
+- Questions about a window that was given up kept running.
+- A watermark follows its segments' acknowledgements, and then queues behind what its source sent meanwhile. So a
+  window is late by twice the delivery time. A source that sheds now keeps at most eight slices in flight.
+
+## What else failed
+
+| attempt | result |
+|---|---|
+| Delivery time as a quantile over bytes | One poor link, beside late telemetry from the rest, passed for overload. It is now taken for each source. |
+| Skipping all windows from before the decision, or three at a time | It threw away windows that were nearly done. At three times the capacity, 11.4 s became 13.1. |
+| Giving slices back evenly over 8 s | It overshot by two or three slices before the queue showed, and the neighbour waited each time. |
+| Limiting the peers' CPU with SIGSTOP, for the benchmark | Each SIGCONT wakes every thread, which costs more than the job. It uses CPU quotas. |
+
+## Judging three tenths of a second
+
+`accuracy --shed 7` on 400 random jobs:
+
+| the judge | found in 10 s | wrong machine, per 1,000 | false spells an hour |
+|---|---|---|---|
+| nothing shed | 98.8% | 0.39 | 2.4 |
+| scales everything up | 86.8% | 2.33 | 25.2 |
+| compares no amounts, but guesses dead links | 74.4% | 11.6 | 4.2 |
+| guesses nothing, and compares loads only if 8 steps fit | 76.8% | 0.45 | 9.0 |
+| the same, and speed only if 2 fit (chosen) | 75.6% | 1.42 | 6.0 |
+
+The misses are mostly starved jobs, dead links and pauses.
+
+## Results
+
+In the simulated cluster of `Overload.*`, every goal is met at 150%, whether analysis or links are short. At three times
+the capacity the first answers take up to 15 s, and later ones under 10.
+
+`bench/answers/overload.py` runs three real peers. These are single runs of 42 s with seven stragglers, on a machine
+that was itself overloaded, and with slightly earlier settings of the controller. Answers are median / worst, in s.
+
+| at 150% of | workers | answer | slices analysed | whole again after | the small job's answer |
+|---|---|---|---|---|---|
+| CPU | 160 | 4.3 / 9.2 | 36% | 2.4 | **3.6 / 8.0** |
+| CPU | 240 | 3.5 / 9.4 | 29% | 8.2 | 3.0 / **7.7** |
+| disk | 240 | 4.1 / 6.8, and one **not seen** | 34% | 6.7 | 2.8 / **3.7** |
+| network | 240 | 6.1 / **11.4** | 28% | 7.8 | 2.1 / **4.6** |
+| network | 200 | 6.8 / 7.4, and two **not seen** | 25% | 14.4 | **3.1 / 7.1** |
+
+In the last three, the generator itself fell 4 to 9 s behind. A straggler that was not seen is named in its reports, but
+those came in one burst with later ones.
+
+**The small job's goal is missed.** It loses nothing, but shares the peers' event loops and the link. Those are full until
+shedding begins, and again whenever a slice too many has come back. Meeting it needs priority for small jobs at intake.

@@ -1,0 +1,98 @@
+#include "assembler/pace.hpp"
+
+#include <algorithm>
+
+namespace holdup::assembler {
+namespace {
+
+// The cluster is pressed if deliveries take this long, or the job keeps more than one peer busy for this part of the
+// time.
+constexpr Nanos kSlowDelivery = 400 * kMillisecond;
+constexpr double kBusy = 0.3, kNearlyFull = 0.7;
+// With the second that a decision takes and the three windows that a fault needs, this leaves the answer within 10 s.
+constexpr Nanos kMostLostGround = 3 * kSecond;
+// When the peers' loops are full, other jobs wait too.
+constexpr Nanos kMostLostGroundIfFull = 2 * kSecond;
+constexpr Nanos kTrendTime = 2 * kSecond;
+// How long a job's reports take with no queue is first shown by its first.
+constexpr Nanos kLongestStart = 3 * kSecond;
+
+// This is enough for three times the cluster's capacity. With fewer slices, paths are too short to judge by.
+constexpr int kUsualKept = 3;
+constexpr WindowId kStepShowsAfter = 3;
+// Until a job has had slices back, it is taken to fit with about half.
+constexpr int kLikelyTooFew = 5;
+// For this long after it has all its slices back, a job still sheds as soon as its reports queue.
+constexpr WindowId kWaryWindows = 10;
+constexpr Nanos kQueueing = 500 * kMillisecond, kDraining = 200 * kMillisecond;
+constexpr Nanos kDriftPerReport = 10 * kMillisecond, kLongDelay = 4 * kSecond;
+
+void note_trend(std::deque<std::pair<Nanos, Nanos>>& values, Nanos at, Nanos value) {
+  values.emplace_back(at, value);
+  while (at - values.front().first > kTrendTime) values.pop_front();
+}
+
+}  // namespace
+
+void Pace::note(const Reading& reading) {
+  const Nanos lateness = std::max<Nanos>(reading.lateness, 0);
+  // A watermark follows its segments' acknowledgements, and queues behind what its source has sent meanwhile.
+  const bool begun = reading.shed.raised != 0;
+  const Nanos delivery =
+      reading.strain.delay + (begun ? std::min(reading.strain.delay, kSecond) : reading.strain.delay);
+  const Nanos own = std::min(lateness, reading.sealed_for + delivery);
+  const bool raised = std::exchange(raised_, reading.shed.raised) < reading.shed.raised;
+  if (!starting_until_) starting_until_ = reading.at + kLongestStart;
+  const bool starting = reading.at < *starting_until_;
+  if (reading.reported_after) {
+    starting_until_ = reading.at;
+    last_report_delay_ = *reading.reported_after + delivery;
+    const Nanos per_slice = last_report_delay_ / (kSlicesPerWindow - reading.shed.slices);
+    least_per_slice_ = std::min(least_per_slice_.value_or(per_slice) + kDriftPerReport, per_slice);
+  }
+  delay_ = std::max(own, last_report_delay_);
+  note_trend(delays_, reading.at, delay_);
+  note_trend(deliveries_, reading.at, reading.strain.delay);
+  pressed_ = reading.strain.delay >= kSlowDelivery || reading.strain.busy >= kBusy;
+  nearly_full_ = reading.strain.delay >= kSlowDelivery || reading.strain.busy >= kNearlyFull;
+  full_ = reading.strain.delay >= kSlowDelivery && reading.strain.busy >= kNearlyFull;
+
+  // After an outage, the sources' backlog may take all that the cluster has, before any report gains on the present.
+  const bool catching_up = deliveries_.front().second - reading.strain.delay > kTrendTime / 2;
+  const bool blameless = !pressed_ || reading.upset || raised || starting || catching_up;
+  excused_ = blameless ? lateness : std::clamp(excused_, lateness - own, lateness);
+  lost_ = lateness - excused_;
+}
+
+bool Pace::is_behind() const { return pressed_ && delay_ > kSlowDelivery; }
+
+// With no queue, a report's delay grows at most in proportion to its slices. A very large job's may be seconds.
+bool Pace::queues(int kept) const {
+  const Nanos expected = least_per_slice_ ? *least_per_slice_ * kept + kQueueing : kLongDelay;
+  return pressed_ && delay_ > std::min(expected, kLongDelay);
+}
+
+wire::Shed Pace::next(wire::Shed shed, WindowId window, bool may_pay) const {
+  const int kept = kSlicesPerWindow - shed.slices;
+  const bool begun = shed.raised != 0;
+  const bool queued = begun && queues(kept);
+  const int fewer = kept > kUsualKept             ? kUsualKept
+                    : delay_ > 3 * kLongDelay / 2 ? 1
+                    : delay_ > kLongDelay         ? std::max(kept - 1, 1)
+                                                  : kept;
+  const bool worsens = lost_ >= (full_ ? kMostLostGroundIfFull : kMostLostGround) || (queued && fall() < kDraining);
+  // Steps below the usual are mostly for the backlog, and say little of what fits.
+  const int too_few = !begun ? kLikelyTooFew : kept > kUsualKept ? shed.slices : shed.too_few;
+  if (may_pay && worsens && fewer < kept && window - shed.raised >= kStepShowsAfter)
+    return {kSlicesPerWindow - fewer, too_few, window, window};
+  if (!begun || shed.slices == 0) return begun && window - shed.eased < kWaryWindows ? shed : wire::Shed{};
+
+  // A queue shows only seconds after the step that caused it, so steps close to the limit wait for that.
+  const bool close = nearly_full_ || shed.slices == shed.too_few || shed.slices == shed.too_few + 1;
+  const bool eases = !queued && window - shed.eased >= (close ? kStepShowsAfter : 1);
+  if (eases) --shed.slices;
+  if (eases || queued) shed.eased = window;
+  return shed;
+}
+
+}  // namespace holdup::assembler

@@ -1,0 +1,53 @@
+// How one job's reports keep up with its windows, as one peer sees it, and what the job should therefore shed.
+//
+// It goes by outcomes, and need not know what is short or what an event costs. Three times matter:
+//   lateness  how long ago the job's first window without a report closed;
+//   delay     the cluster's own part of that: delivering the segments, and the wait from the seal to the report;
+//   ground    the lateness that has built up while the cluster was pressed, and has not been made up since.
+//
+// A job begins to shed only when it has lost seconds of ground. Lateness that comes from a pause, a failure or a late
+// source is no lost ground, and a backlog that is clearing loses none, however long it is. Once it sheds, it gets its
+// slices back one by one, and loses some again as soon as its reports queue.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "cluster/protocol.hpp"
+
+namespace holdup::assembler {
+
+class Pace {
+ public:
+  struct Reading {
+    Nanos at = 0;  // by the loop's clock
+    Nanos lateness = 0;
+    Nanos sealed_for = 0;                 // that window, or 0 if it is not
+    std::optional<Nanos> reported_after;  // its seal, if a report has come since the last reading
+    cluster::Strain strain;               // as cluster::strain_of gives it
+    wire::Shed shed;
+    bool upset = false;  // a peer has just come, gone or paused, or another job has begun to shed more
+  };
+
+  // Call it several times a second.
+  void note(const Reading& reading);
+  bool is_behind() const;
+  // For the span that ends with that window. Unless the job `may_pay`, it is only given slices back.
+  wire::Shed next(wire::Shed shed, WindowId window, bool may_pay) const;
+
+ private:
+  // By how much the delay has fallen in the last moments.
+  Nanos fall() const { return delays_.empty() ? 0 : delays_.front().second - delay_; }
+  bool queues(int kept) const;
+
+  Nanos delay_ = 0, last_report_delay_ = 0;
+  std::deque<std::pair<Nanos, Nanos>> delays_;      // lately, each after its time
+  std::deque<std::pair<Nanos, Nanos>> deliveries_;  // likewise
+  std::optional<Nanos> least_per_slice_;            // of the reports' delays, lately
+  Nanos excused_ = 0, lost_ = 0;                    // the two parts of its lateness; the second is ground
+  bool pressed_ = false, nearly_full_ = false, full_ = false;
+  std::optional<Nanos> starting_until_;
+  WindowId raised_ = 0;
+};
+
+}  // namespace holdup::assembler

@@ -1,0 +1,146 @@
+#include "assembler/shedder.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <numeric>
+
+namespace holdup::assembler {
+namespace {
+
+constexpr Nanos kWatchEvery = 100 * kMillisecond, kWeighEvery = 500 * kMillisecond;
+constexpr Nanos kBusyMemory = kSecond;
+// Its segments and its rows cost about as much as so many events.
+constexpr std::uint64_t kWorkerWeight = 2'500;
+constexpr Nanos kOwnPause = kSecond, kUpsetFor = 2 * kSecond;
+// Peers that are overloaded may seem to come and go all the time.
+constexpr Nanos kBetweenUpsets = 10 * kSecond;
+
+std::uint64_t weight_of(const cluster::Job& job) {
+  if (job.manifests.empty()) return 0;
+  const cluster::Manifest& latest = *job.manifests.rbegin()->second;
+  std::uint64_t weight = latest.events + kWorkerWeight * latest.keys.size();
+  for (const analysis::ShedWorker& worker : latest.spec.shed_workers) weight += worker.dropped;
+  return weight;
+}
+
+}  // namespace
+
+Shedder::Shedder(cluster::Context& context) : context_(context) { scope_.spawn(keep_watching()); }
+
+wire::Task<> Shedder::keep_watching() {
+  for (Nanos watched_at = context_.loop.now(), weighed_at = watched_at;;) {
+    co_await wire::sleep(context_.loop, watches_.empty() ? kWeighEvery : kWatchEvery);
+    const Nanos now = context_.loop.now(), elapsed = now - std::exchange(watched_at, now);
+    const bool weighs = now - weighed_at >= kWeighEvery;
+    if (weighs) {
+      weighed_at = now;
+      weigh_jobs();
+    }
+    note_upsets(elapsed);
+    const auto time = context_.roll.time();
+    context_.overloading.clear();
+    for (auto& [stream, watch] : watches_) {
+      measure_strain(stream, elapsed, weighs);
+      const cluster::Job* job = context_.ledger().job(watch.job);
+      if (time && job != nullptr) read_pace(*job, watch, time->now);
+      if (watch.pace.is_behind() || cluster::shed_of(context_.ledger(), stream).raised != 0)
+        context_.overloading.insert(stream);
+    }
+  }
+}
+
+void Shedder::weigh_jobs() {
+  std::map<StreamId, Watch> before = std::exchange(watches_, {});
+  for (const auto& [name, job] : context_.ledger().jobs) {
+    const StreamId stream = job.record->stream;
+    const std::uint64_t lately = before.contains(stream) ? before.at(stream).weight / 16 * 15 : 0;
+    const std::uint64_t weight = std::max(weight_of(job), lately);
+    if (weight < context_.least_shed_weight || !job.needed_from()) continue;
+    watches_.insert(before.extract(stream));
+    watches_[stream].job = name;
+    watches_[stream].weight = weight;
+  }
+  for (const auto& [stream, watch] : before) {
+    context_.delivery_times.forget(stream);
+    context_.roll.own_health().strains.erase(stream);
+  }
+}
+
+void Shedder::measure_strain(StreamId stream, Nanos elapsed, bool with_deliveries) {
+  cluster::Health& health = context_.roll.own_health();
+  cluster::Strain& strain = health.strains[stream];
+  const double busy = context_.loop.at_work.contains(stream) ? 1 : health.stalled;
+  strain.busy += (busy - strain.busy) * static_cast<double>(std::min(elapsed, kBusyMemory / 2)) / kBusyMemory;
+  if (with_deliveries) strain.delay = context_.delivery_times.typical(stream, context_.loop.now());
+}
+
+void Shedder::note_upsets(Nanos elapsed) {
+  const Nanos now = context_.loop.now();
+  std::set<std::uint64_t> boots;
+  for (const auto& [peer, record] : context_.ledger().peers) {
+    if (const auto& health = context_.roll.health(peer)) boots.insert(health->boot);
+  }
+  if (std::exchange(live_boots_, boots) != boots && !watches_.empty() && peers_changed_at_ < now - kBetweenUpsets)
+    upset_at_ = peers_changed_at_ = now;
+  if (elapsed > kOwnPause || !context_.mirror.fresh()) upset_at_ = now;
+  for (const auto& [stream, watch] : watches_) {
+    const WindowId raised = cluster::shed_of(context_.ledger(), stream).raised;
+    if (raised > std::exchange(last_raised_, std::max(last_raised_, raised))) upset_at_ = now;
+  }
+}
+
+void Shedder::read_pace(const cluster::Job& job, Watch& watch, Nanos cluster_time) {
+  const Nanos now = context_.loop.now();
+  for (auto sealed = job.manifests.upper_bound(std::max(watch.sealed, job.head)); sealed != job.manifests.end();
+       ++sealed)
+    watch.sealed_at[sealed->first] = now;
+  Pace::Reading reading{.at = now,
+                        .strain = cluster::strain_of(context_.ledger(), context_.roll, job.record->stream),
+                        .shed = cluster::shed_of(context_.ledger(), job.record->stream),
+                        .upset = upset_at_ > now - kUpsetFor};
+  std::map<WindowId, Nanos>& waiting = watch.sealed_at;
+  if (waiting.contains(job.head)) reading.reported_after = now - waiting.at(job.head);
+  if (watch.sealed != 0 && job.head > watch.sealed) reading.reported_after = 0;
+  watch.sealed = job.record->sealed;
+  waiting.erase(waiting.begin(), waiting.upper_bound(job.head));
+  reading.lateness = cluster_time - window_start((waiting.empty() ? job.record->next : waiting.begin()->first) + 1);
+  reading.sealed_for = waiting.empty() ? 0 : now - waiting.begin()->second;
+  watch.pace.note(reading);
+
+  const int slices = reading.shed.slices, before = std::exchange(watch.logged, slices);
+  if (slices > before)
+    spdlog::warn("job {:?} is too much, and sheds {} of every {} slices", watch.job, slices, kSlicesPerWindow);
+  if (slices == 0 && before > 0) spdlog::info("job {:?} no longer sheds", watch.job);
+}
+
+std::uint64_t Shedder::least_paying_weight() const {
+  std::vector<std::uint64_t> weights;
+  for (const auto& [stream, watch] : watches_) {
+    if (context_.overloading.contains(stream) &&
+        cluster::shed_of(context_.ledger(), stream).slices < wire::Shed::kMostSlices)
+      weights.push_back(watch.weight);
+  }
+  // Those that make up the heavier half of the load, and any that is nearly as heavy as one of them.
+  std::ranges::sort(weights, std::greater());
+  std::uint64_t lighter = std::reduce(weights.begin(), weights.end()), heavier = 0;
+  for (const std::uint64_t weight : weights) {
+    heavier += weight;
+    lighter -= weight;
+    if (heavier >= lighter) return weight / 4 * 3;
+  }
+  return 0;
+}
+
+std::map<StreamId, wire::Shed> Shedder::plan(WindowId window) const {
+  const std::uint64_t paying = least_paying_weight();
+  std::map<StreamId, wire::Shed> planned;
+  for (const auto& [stream, watch] : watches_) {
+    const wire::Shed shed =
+        watch.pace.next(cluster::shed_of(context_.ledger(), stream), window, watch.weight >= paying);
+    if (shed.raised != 0) planned[stream] = shed;
+  }
+  return planned;
+}
+
+}  // namespace holdup::assembler

@@ -1,0 +1,106 @@
+// Windows whose first slices were shed.
+#include <gmock/gmock.h>
+
+#include "analysis/jobs.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+using testing::ElementsAre;
+
+// From that window on. Even workers' sources sent the slices all the same.
+std::vector<SealedWindow> shed_from(std::size_t first, int slices, std::vector<SealedWindow> windows) {
+  for (SealedWindow& window : std::span(windows).subspan(first)) {
+    window.spec.shed = slices;
+    std::map<WorkerId, ShedWorker> workers;
+    for (std::vector<Blob>& segments : std::span(window.slices).first(slices)) {
+      std::erase_if(segments, [&](const Blob& bytes) {
+        const segment::Header header = segment::peek(bytes.view());
+        ShedWorker& worker = workers.try_emplace(header.key.worker, header.key.worker).first->second;
+        (worker.worker % 2 == 0 ? worker.counted : worker.dropped) += header.events;
+        worker.ended = header.final;
+        return worker.worker % 2 != 0;
+      });
+    }
+    for (const auto& [number, worker] : workers) window.spec.shed_workers.push_back(worker);
+  }
+  return windows;
+}
+
+TEST(Shed, EveryEventIsCountedOrSaidToBeDropped) {
+  const std::vector<SealedWindow> windows = jobs::Stream().write(3).cut(3);
+  const Json whole = reports(windows).back();
+  for (const int slices : {1, 7, kSlicesPerWindow}) {
+    const Json report = reports(shed_from(2, slices, windows)).back();
+    EXPECT_EQ(report["shed_ms"], 100 * slices);
+    EXPECT_EQ(report["complete"], false);
+    EXPECT_EQ(report.value("unanalysed", ""), slices == kSlicesPerWindow ? "overload" : "");
+    EXPECT_DOUBLE_EQ(share_of(report["path"], Json::object()), 1);
+    for (std::size_t worker = 0; worker < whole["workers"].size(); ++worker) {
+      const Json& gap = report["missing"].at(worker);
+      EXPECT_EQ(gap["reason"], "dropped");
+      EXPECT_EQ(report["workers"][worker]["events"].get<int>() + gap.value("events", 0),
+                whole["workers"][worker]["events"]);
+    }
+  }
+}
+
+TEST(Shed, NoQuestionGoesToWhatWasShedOrBeyondIt) {
+  std::set<SliceId> asked;
+  std::vector<SealedWindow> windows = shed_from(1, kSlicesPerWindow, jobs::Stream().write(3).cut(3));
+  windows[2] = shed_from(0, 7, jobs::Stream().write(3).cut(3))[2];
+  windows.erase(windows.begin());
+  report_bytes(windows,
+               [&](const Question& question, Slice&) { asked.insert(question.slice - first_slice(kFirstWindow)); });
+  EXPECT_THAT(asked, ElementsAre(27, 28, 29));
+}
+
+TEST(Shed, AHealthyJobIsNeitherAccusedNorCleared) {
+  const jobs::Cost even = [](WorkerId, Nanos) { return ms(20); }, slow = [](WorkerId, Nanos) { return ms(730); };
+  const jobs::Stream bursts{.cost = [](WorkerId, Nanos) { return ms(100); }, .every = kSecond};
+  for (const Script& job :
+       {jobs::Stream().write(14), bursts.write(14), jobs::computing(even).write(14), jobs::computing(slow).write(14)}) {
+    for (const int slices : {3, 7, 9})
+      EXPECT_THAT(jobs::answers(reports(shed_from(8, slices, job.cut(14))), 8), ElementsAre("unknown unknown"))
+          << slices;
+  }
+}
+
+TEST(Shed, AJobIsJudgedAsBeforeOnceItIsWholeAgain) {
+  const std::vector<SealedWindow> whole = jobs::Stream().write(16).cut(16);
+  for (const int slices : {7, kSlicesPerWindow}) {
+    std::vector<SealedWindow> windows = shed_from(4, slices, whole);
+    std::ranges::copy(std::span(whole).subspan(12), windows.begin() + 12);
+    EXPECT_THAT(jobs::answers(reports(windows), 12), ElementsAre("fine none")) << slices;
+  }
+}
+
+TEST(Shed, AStragglerIsNamedAsSoonAsInWholeWindows) {
+  const jobs::Cost cost = [](WorkerId id, Nanos now) { return ms(id == 3 && now >= 6 * kSecond ? 30 : 10); };
+  for (const Script& job : {jobs::Stream{.cost = cost}.write(11), jobs::computing(cost).write(11)}) {
+    const std::vector<Json> whole = reports(job, 11), shed = reports(shed_from(4, 7, job.cut(11)));
+    ASSERT_EQ(whole[8]["verdict"].value("worker", -1), 3);
+    for (std::size_t window = 8; window < shed.size(); ++window) {
+      EXPECT_EQ(shed[window]["verdict"]["kind"], "slow_worker");
+      EXPECT_EQ(shed[window]["verdict"].value("worker", -1), 3);
+    }
+  }
+}
+
+TEST(Shed, AWorkerThatEndsInWhatWasShedKeepsItsRowAndItsName) {
+  for (const std::uint32_t declared : {7U, 0U}) {
+    Script job = jobs::Stream{.further = 1}.write(4);
+    job[6].names.worker = "spare";
+    job.run(6, ms(2100), "clean up");
+    job.add(6, ms(2200), Kind::end);
+    std::vector<SealedWindow> windows = shed_from(2, 7, job.cut(4));
+    for (SealedWindow& window : windows) window.spec.workers = declared;
+    const std::vector<Json> all = reports(windows);
+    const Json& row = all[2]["workers"].at(6);
+    EXPECT_TRUE(row["events"] == 1 && row["name"] == "spare" && row["ended"] == true) << row;
+    EXPECT_EQ(all[3]["missing"].size(), 6);
+  }
+}
+
+}  // namespace
+}  // namespace holdup::analysis

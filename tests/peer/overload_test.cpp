@@ -1,0 +1,195 @@
+// Load shedding, on a simulated cluster whose analysis, links or disks are only so fast.
+#include "peer/lives_fixture.hpp"
+
+namespace holdup::peer {
+namespace {
+
+// A job of six workers, each in a process of its own, and a neighbour of two.
+class Overload : public Lives {
+ protected:
+  static constexpr std::uint32_t kWorkers = 6;
+  static constexpr int kLaunched = 5, kOnset = 20, kEnd = kOnset + 60;
+
+  Overload() {
+    for (auto& [address, peer] : peers) peer.settings.least_shed_weight = 1;
+    kill_peers();
+    start_peers();
+    at(kLaunched);
+  }
+
+  void start_jobs(std::uint32_t declared = kWorkers) {
+    for (WorkerId worker = 0; worker < kWorkers; ++worker) processes.push_back(&launch({"1", declared}, {worker}));
+    if (declared == 0) {
+      for (WorkerId worker = 1; worker < kWorkers; ++worker) processes.front()->vouch(worker);
+      processes.front()->coordinate();
+    }
+    launch({"1", 2}, {0, 1}, 0, "neighbour");
+    at(kOnset);
+  }
+
+  // These set the part of the peers' time, or of the links', that the job needs in full.
+  void load_analysis(double part) {
+    for (auto& [address, peer] : peers) {
+      if (peer.boot() == nullptr) continue;
+      peer.boot()->loop.survey_time = seconds(0.3 * part);
+      peer.boot()->loop.light_stream = record("neighbour").stream;
+    }
+  }
+  void load_links(double part) {
+    for (const Source* each : processes) stage.fabric.blob_time[each->address()] = seconds(part * 3 / 2 / 11);
+  }
+
+  // From a window's start until a third one from there on has been analysed, as a fault needs.
+  double time_to_answer(int onset) {
+    int window = onset;
+    for (int analysed = 0; analysed < 3; ++window) analysed += report(window).shed < kSlicesPerWindow ? 1 : 0;
+    return window - onset + published_after(window - 1);
+  }
+
+  // Returns the part of the slices that were analysed.
+  double expect_answers_in_time(const std::function<void(double)>& load, double part) {
+    load(part);
+    at(kEnd);
+    load(0.7);
+    at(kEnd + 30);
+    int kept = 0;
+    for (int window = kOnset; window < kEnd; ++window) {
+      EXPECT_LE(time_to_answer(window), 10) << window;
+      kept += kSlicesPerWindow - report(window).shed;
+      expect_every_event_told(window);
+    }
+    for (int window = kEnd + 13; window < kEnd + 28; ++window)
+      EXPECT_TRUE(report(window).complete && published_after(window) < 2) << window;
+    for (const auto& [window, each] : oracle.reports("neighbour")) {
+      const bool prompt = window < first + kOnset || each.published_at < window_start(window + 1) + kSecond;
+      EXPECT_TRUE(each.complete && prompt) << window - first;
+    }
+    return static_cast<double>(kept) / (kSlicesPerWindow * (kEnd - kOnset));
+  }
+
+  void expect_every_event_told(int window) {
+    std::map<WorkerId, std::uint64_t> recorded, told = report(window).events_by_worker;
+    for (const auto& [id, segment] : oracle.history("job").segments_of(first + window))
+      recorded[id.second.worker] += segment.recorded.events;
+    for (const auto& [worker, events] : report(window).dropped_by_worker) told[worker] += events;
+    EXPECT_EQ(told, recorded) << window;
+    for (const auto& [worker, reason] : report(window).missing) EXPECT_EQ(reason, "dropped") << window;
+  }
+
+  void expect_nothing_shed_through(int last) {
+    at(last);
+    for (int window = kOnset; window <= last; ++window) ASSERT_EQ(report(window).shed, 0) << window;
+  }
+
+  void TearDown() override {
+    Lives::TearDown();
+    if (!HasFailure() && !stage.narrated) return;
+    std::cerr << "window: tenths of a second late/slices shed";
+    for (const auto& [window, each] : oracle.reports("job"))
+      std::cerr << fmt::format(" {}:{}/{}", window - first,
+                               (each.published_at - window_start(window + 1)) / kSliceLength, each.shed);
+    std::cerr << '\n';
+  }
+
+  std::vector<Source*> processes;
+  const std::function<void(double)> analysis = [this](double part) { load_analysis(part); };
+  const std::function<void(double)> links = [this](double part) { load_links(part); };
+};
+
+TEST_F(Overload, OfTheAnalysisLeavesThePresentInTime) {
+  start_jobs();
+  EXPECT_GT(expect_answers_in_time(analysis, 1.5), 0.5);
+}
+
+TEST_F(Overload, OfTheLinksLeavesThePresentInTime) {
+  start_jobs();
+  EXPECT_GT(expect_answers_in_time(links, 1.5), 0.3);
+}
+
+// The first answers take up to 15 s, since the surveys of the first windows cannot be called back.
+TEST_F(Overload, OfThreeTimesTheCapacityComesToLeaveThePresentInTime) {
+  start_jobs();
+  load_analysis(3);
+  for (int window = kOnset; window < kEnd; ++window) {
+    EXPECT_LT(published_after(window), 8) << window;
+    EXPECT_TRUE(window < kOnset + 10 || time_to_answer(window) <= 10) << window;
+    expect_every_event_told(window);
+  }
+}
+
+TEST_F(Overload, ByAnElasticJobLeavesThePresentInTime) {
+  start_jobs(0);
+  EXPECT_GT(expect_answers_in_time(analysis, 1.5), 0.5);
+}
+
+TEST_F(Overload, StillShowsWhoDiesAndWhoEnds) {
+  start_jobs();
+  load_analysis(4);
+  at(40.15);
+  kill(*processes[1]);
+  processes[2]->finish();
+  ASSERT_GT(report(40).shed, 2);
+  EXPECT_EQ(report(42).missing.at(0), "dropped");
+  EXPECT_EQ(report(42).missing.at(1), "silent");
+  EXPECT_FALSE(report(42).lists(2));
+}
+
+TEST_F(Overload, IsNotWhatALongPauseLeaves) {
+  start_jobs();
+  load_analysis(0.7);
+  load_links(0.4);
+  pause_peers();
+  at(kOnset + 20);
+  resume_peers();
+  expect_nothing_shed_through(110);
+}
+
+TEST_F(Overload, IsNotAHiccup) {
+  start_jobs();
+  load_analysis(0.7);
+  load_links(0.7);
+  for (const int pause : {1, 2, 3, 4}) {
+    at(kOnset * pause);
+    pause_peers();
+    at(kOnset * pause + pause);
+    resume_peers();
+  }
+  expect_nothing_shed_through(100);
+}
+
+TEST_F(Overload, IsNotOnePeersFailure) {
+  start_jobs();
+  load_analysis(0.6);
+  load_links(0.6);
+  loop_of("a").pause();
+  at(35);
+  loop_of("a").resume();
+  at(50);
+  peers.at("b").kill();
+  at(65);
+  peers.at("b").start();
+  load_analysis(0.5);
+  at(80);
+  loop_of("c").survey_time *= 10;
+  expect_nothing_shed_through(100);
+}
+
+TEST_F(Overload, IsNotLateTelemetryOrOnePoorLink) {
+  start_jobs();
+  load_analysis(0.7);
+  for (Source* each : std::span(processes).subspan(1)) each->lateness = 5 * kSecond;
+  stage.fabric.blob_time[processes.front()->address()] = 200 * kMillisecond;
+  expect_nothing_shed_through(60);
+}
+
+TEST_F(Overload, IsNotALedgerThatIsAway) {
+  start_jobs();
+  load_analysis(0.7);
+  ++stage.ledger.outages;
+  at(kOnset + 8);
+  --stage.ledger.outages;
+  expect_nothing_shed_through(60);
+}
+
+}  // namespace
+}  // namespace holdup::peer
