@@ -141,7 +141,9 @@ def test_the_source_with_a_quiet_partition_has_the_lowest_watermark(orders: Orde
 
 def test_a_source_whose_splits_are_paused_waits_for_no_system(orders: Orders) -> None:
     def is_paused(events: Events) -> bool:
-        return signs(events, SOURCES[2], "backlog")[-1:] > [250]
+        """A source that lacks CPU has a backlog too, before its split is paused."""
+        waits = [event for event in events if event["ev"] == "wait" and event["worker"] == SOURCES[2]]
+        return signs(events, SOURCES[2], "backlog")[-1:] > [250] and bool(waits) and "for" not in waits[-1]
 
     with orders.faults(quiet_partition=5):
         orders.wait_until("the backlog of the partition beside the quiet one", is_paused)

@@ -110,8 +110,12 @@ def test_every_task_record_and_message_of_a_query_is_recorded(shared_cluster: Cl
         spark.set_faults("rest")
         spark.submit("one query", "local[3]", spark.orders())
         wait_for(lambda: totals(spark, "one query"), "the query", PATIENCE_S)
-        next_report(shared_cluster, "one query", lambda report: "since_output_ms" in report["health"])
-        events = events_so_far(shared_cluster, "one query", tmp_path / "trace.jsonl")
+
+        def through_its_output() -> list[Json]:
+            so_far = events_so_far(shared_cluster, "one query", tmp_path / "trace.jsonl")
+            return so_far if any(event["ev"] == "output" for event in so_far) else []
+
+        events = wait_for(through_its_output, "the query's output", PATIENCE_S)
     tasks = {(event["round"], event["partition"]) for event in events if "partition" in event}
     assert sorted(Counter(stage for stage, _ in tasks).values()) == [1, 6, 12]
     (output,) = [event for event in events if event["ev"] == "output"]

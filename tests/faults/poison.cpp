@@ -1,32 +1,21 @@
 // Preloaded into a peer, this stands in for a bug in the analysis: the peer crashes whenever one of its threads that
-// survey slices compares a name that begins with "poison".
+// survey slices copies the name "poison".
 #include <sys/prctl.h>
 
 #include <array>
-#include <cstddef>
-
-namespace {
-
-int compare(const void* left, const void* right, std::size_t size) {
-  const auto* a = static_cast<const volatile unsigned char*>(left);  // or the loop would become a call of memcmp
-  const auto* b = static_cast<const volatile unsigned char*>(right);
-  for (std::size_t i = 0; i < size; ++i) {
-    if (a[i] != b[i]) return a[i] - b[i];
-  }
-  return 0;
-}
-
-}  // namespace
+#include <cstring>
+#include <string_view>
 
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name): libc's names are reserved
-extern "C" [[gnu::visibility("default")]] int memcmp(const void* left, const void* right, std::size_t size) noexcept {
-  if (size >= 6 && compare(left, "poison", 6) == 0) {
+extern "C" [[gnu::visibility("default")]] void* memcpy(void* to, const void* from, std::size_t size) noexcept {
+  if (std::string_view(static_cast<const char*>(from), size) == "poison") {
     std::array<char, 16> thread{};
     prctl(PR_GET_NAME, thread.data());
-    if (compare(thread.data(), "holdup-survey", 13) == 0) {
+    if (std::string_view(thread.data()) == "holdup-survey") {
       prctl(PR_SET_DUMPABLE, 0);  // no core dump
       __builtin_trap();
     }
   }
-  return compare(left, right, size);
+  auto* volatile move = &std::memmove;  // or the compiler could make it a call of memcpy
+  return move(to, from, size);
 }
