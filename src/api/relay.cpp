@@ -55,7 +55,7 @@ class Attempt {
 
   const std::string& keeper() const { return keeper_; }
   bool await_briefly() const { return headers_.wait_for(kWatchKeepersEvery) == std::future_status::ready; }
-  Response take() {
+  Response take() try {
     Response response;
     for (const auto& [name, value] : headers_.get()) {
       if (name == "content-type") response.type = value;
@@ -63,6 +63,9 @@ class Attempt {
     }
     response.stream = std::exchange(stream_, {});
     return response;
+  } catch (...) {
+    stream_ = {};  // joins the thread, which shares the exception by a count that ThreadSanitizer cannot see
+    throw;
   }
 
  private:

@@ -11,7 +11,7 @@ int main() {
   constexpr std::uint32_t kWorkers = 72, kEvents = 1'000'000;
   constexpr std::int64_t kSecond = 1'000'000'000;
   // Far enough ahead that the recording is done before the window closes.
-  const std::int64_t start = (std::time(nullptr) + 4) * kSecond;
+  const std::int64_t start = (std::time(nullptr) + 8) * kSecond;
   const holdup_options options{.size = sizeof options, .job = "flood", .workers = kWorkers, .paced_from_ns = start};
   holdup_job* job = holdup_open(&options);
   for (std::uint32_t number = 0; number < kWorkers; ++number) {

@@ -153,7 +153,7 @@ def test_full_stores_of_the_last_release_open_with_their_holes_and_get_second_co
 
 def test_a_store_that_is_too_small_still_lets_reports_go_on(tmp_path: Path) -> None:
     with Cluster(tmp_path / "cluster", options=["--segment-bytes=4MB"]) as cluster:
-        cluster.start("synth", "--job=j", "--virtual", "--workers=8", "--rate=80000")
+        cluster.start("synth", "--job=j", "--virtual", "--workers=8", "--rate=113000")
         cluster.wait_for_report("j")
         time.sleep(20)
         assert time.time() - cluster.reports("j")[-1]["window"] < 12
