@@ -2,7 +2,7 @@ The work that this entry describes is not in the product.
 
 # The judge on real jobs: phases, crowds of ill machines, and the first window
 
-Engine 5's changes to [the judge](judge.md). Most began with a wrong answer on a real job, and few with the simulator.
+Engine 5's changes to [the judge](../judge.md). Most began with a wrong answer on a real job, and few with the simulator.
 
 To try a change quickly, the observations of 6,700 simulated jobs and 140 recordings were held in memory, and only the judge was run again: 14 s, against 12 minutes
 for the simulation. Figures below are on the tuning seeds (2,000 jobs from 200,000, or from 100,000 where marked), unless they say otherwise.

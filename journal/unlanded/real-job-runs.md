@@ -41,7 +41,7 @@ There were 42 stretches of other accusations, 12 of them of machines in which th
 
 ## 3. Four hundred machines, three 4-core peers, at `b1e9731`
 
-Fifteen minutes at 60.0M events/s, of which the first five had no fault. [The manual](../docs/performance.md#a-real-job) has the figures. The cluster did well: at 0.3.0 this
+Fifteen minutes at 60.0M events/s, of which the first five had no fault. The manual in `work.patch.xz` has the figures. The cluster did well: at 0.3.0 this
 case began 10 s late, and never recovered from a peer's loss. Two exports of about 1 GB ran during it, at seconds 421 to 457 and 772 to 810.
 
 All 15 faults were named, with their causes. Seven missed the goal for a lasting answer, in three ways:
@@ -59,7 +59,7 @@ The cut took about two seconds to reach all the machines. The peers lost the wor
 ## 4. 992 machines, six 4-core peers, at `bc11098`
 
 This was to have five healthy minutes. Starting the machines took twice as long as we had allowed, so it was cut to 335 s, with one healthy minute and a fault every 17 s. That is too
-close for a job that is slow to recover. We kept the reports and logs, but had no time to export a bundle. [The manual](../docs/performance.md#a-real-job) has the figures. **It failed.**
+close for a job that is slow to recover. We kept the reports and logs, but had no time to export a bundle. The manual in `work.patch.xz` has the figures. **It failed.**
 
 - **Reports were late from the start**, 1.7 s at the median against 0.15 at 400, and the cluster skipped and shed five times. The peers were not short of CPU: each machine used 1.7 to 2.0 of its four cores, and holdup half a core of that.
   The sizing rule asks for six cores in all and some for TLS, and we gave 24. The peers logged connections to each other that timed out, and slow ledger members; two peers lost up to half a core and more to their hosts in single seconds.

@@ -2,7 +2,7 @@ The work that this entry describes is not in the product.
 
 # Runs of the virtual job on separate machines
 
-Every run since the load was [made harder](synthetic-load.md#keeping-the-load-honest-for-a-lazy-engine), in order, all with TLS and a new cluster. The machines are AMD EPYC virtual ones whose speeds differ by up to
+Every run since the load was [made harder](../synthetic-load.md), in order, all with TLS and a new cluster. The machines are AMD EPYC virtual ones whose speeds differ by up to
 twice. Their disks take 1.2 GB/s. Their network is a user-space tunnel on their own cores, which carried at most 490 MB/s into one machine, and took 0.75 of a core for 100 MB/s from 400 connections.
 
 ## A peer loses power at 60M events/s, at `a583ed2`
@@ -62,7 +62,7 @@ at the tunnel's best and was 1.5 s or more. The walk adds 0.8 s in ten steps tha
 
 ## One-core peers, at `79a401f`
 
-[The manual](../docs/performance.md#one-core-peers) has the table. Each size was one cluster, which took its loads in the order given there, except that the one that shed came second. The run of 527M went on beside them, on other machines.
+The manual in `work.patch.xz` has the table. Each size was one cluster, which took its loads in the order given there, except that the one that shed came second. The run of 527M went on beside them, on other machines.
 
 - 0.3.0 carried 5M events/s a peer with a third of the core spare, and fell behind at 7.5M. Now 10M leaves nearly half, and three peers held 15M each.
 - Sixteen jobs on 48 peers, at the same 10M each, were late though the peers were only 61% busy. One report was also incomplete, and one source had 0.3% of its events refused. We did not find the cause.
