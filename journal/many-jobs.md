@@ -3,9 +3,17 @@
 **Problem.** Every peer took part in every window of every job, and every report went through etcd and was synced on every disk. So a small job cost 33 ms of CPU a second, more peers carried no more jobs,
 and the limit was 256. The goal was 2,000 jobs of 8 workers at 1,000 events a second on 8 cores, which is 4 ms a job, with every report within 2 s, and 1.8 times the jobs for twice the peers.
 
-**Outcome.** A job costs 6 to 9 ms, so the goal for CPU is missed by half or more. The most that were measured is 500 jobs. [Many jobs](../docs/many-jobs.md) describes the design.
+**Outcome.** A job costs 6 to 9 ms, so the goal for CPU is missed by half or more. [Many jobs](../docs/many-jobs.md) describes the design.
 
-All figures are single runs of `bench/fleet/run_fleet.py` on eight cores of a 32-core AMD EPYC virtual machine, at a load average of 40 or more. Like runs differ by a quarter there.
+All figures are single runs of `bench/fleet/run_fleet.py` on a 32-core AMD EPYC virtual machine. In these, at `4ee75dd4`, it was otherwise idle, and the peers had 20 cores.
+
+| run | cores: peers, etcd | ms a job | reports: median, p99, worst | |
+|---|---|---|---|---|
+| `--jobs 1000 --peers 3` | 5.16, 0.77 | 5.9 | 0.48 s, –, 0.72 s | |
+| `--jobs 2000 --peers 6 --mixed --kill` | 11.56, 1.57 | 6.6 | 0.86 s, 1.98 s, 2.98 s | 400 jobs struck at once had their answers in 2.3 s, and 3.4 s at worst |
+| `--jobs 2000 --peers 6 --tls` | | | | [collapsed](#overload) |
+
+The other runs had eight cores, at a load average of 40 or more. Like runs differ by a quarter there.
 
 ## The cost of a job
 
@@ -37,6 +45,18 @@ Eight cores cannot saturate twelve peers, so this compares a peer's CPU at the s
 | 6 | 400 | 0.415 | 0.64 | 7.8 | 0.46 s, 0.65 s | 1.8 |
 | 6 | 250 | 0.275 | 0.40 | 8.2 | 0.36 s, 0.48 s | |
 | 12 | 500 | 0.321 | 0.57 | 8.8 | 0.93 s, 3.5 s; the load lagged by 1.2 s | 1.7 |
+
+## Overload
+
+When 2,000 jobs began over TLS within 5 s on a new cluster, it fell behind and had not recovered after 79 s. 900 jobs do the same on the busy machine, where the peers get three cores. Two things made a lag feed itself:
+
+- Every peer looked at every late job ten times a second, in case it should stand in. That was 25% of the samples, and is now 1%.
+- The windows from before the cluster became a fleet each took twelve rounds of questions. They are now analysed in one task too.
+
+With the first change that run published 2,500 reports, and with both 15,700, of some 25,000. All peers were then ready at its end. It needs twice the CPU that it gets, so it does not show a cure.
+What is left: a source sends a third copy when its holders are slow, a second peer takes up any job that has stalled for 10 s, and an archive that is behind fetches only 16 jobs at a time, and answers 503 meanwhile.
+
+500 jobs over TLS passed in two runs of three. In the other the load lagged by 2.6 s, most reports waited out the grace, and some events were not acknowledged, and a tenth were in no report. The cause was not found.
 
 ## Choices
 
