@@ -85,10 +85,11 @@ class Program : public LocalPeers {
   [[noreturn]] void exit_from_static_job(int status) {
     static v1::Job job(options);
     v1::Worker worker = job.worker(0);
+    await_contact(job.get(), worker.get());  // first, so that the event that is acknowledged is this worker's
     std::thread([busy = job.worker(1)]() mutable {
       for (;; std::this_thread::yield()) busy.output();
     }).detach();
-    await_contact(job.get(), worker.get());
+    eventually([] { return job.counters().acknowledged > 1; });
     leave(status);
   }
 
