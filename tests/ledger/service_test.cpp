@@ -43,14 +43,20 @@ TEST(Service, CommitsAndFollowsThroughMembersAndOthers) {
   const Revision first = cluster[3].put(key, "\xfe\0"s);
   EXPECT_FALSE(cluster[0].commit({{{key, 0}}, {{"never", "x"}}}));
   const Revision second = cluster[1].commit({{{key, first}, {"", 0}}, {{"", ""}, {key, std::nullopt}}}).value();
+  std::vector<Revision> shown;
   for (const int peer : {2, 3}) {
     EXPECT_THAT(
         writes_until(cluster[peer], first - 1, second),
         ElementsAre(FieldsAre(key, "\xfe\0"s, first), FieldsAre("", "", second), FieldsAre(key, std::nullopt, second)));
     EXPECT_THAT(cluster[peer].contents(), ElementsAre(Pair("", "")));
-    EXPECT_THAT(cluster[peer].read(second), FieldsAre(false, second, ElementsAre()));
-    EXPECT_EQ(cluster[peer].read(second + 10).revision, second) << "a ledger that is behind must show it";
+    const Update no_news = cluster[peer].read(second);
+    EXPECT_THAT(no_news, FieldsAre(false, testing::_, ElementsAre()));
+    shown.push_back(no_news.revision);
+    shown.push_back(cluster[peer].read(second + 1000).revision);  // a ledger that is behind must show it
   }
+  // The members' witnesses take revisions too, at any moment.
+  const Revision third = cluster[0].put("third", "");
+  EXPECT_THAT(shown, testing::Each(testing::AllOf(testing::Ge(second), testing::Lt(third))));
 }
 
 TEST(Service, SendsASnapshotLargerThanAFrameWhileItChanges) {
