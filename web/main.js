@@ -61,7 +61,7 @@ function windowBefore({report: {verdict, window}, nearby: listed, job}) {
 function ask({job, here, live, now: time, range, beforeAt, incidents: listed}) {
   const hasReports = job && job.last !== null;
   const isHeld = hasReports && !(here.at < job.first || here.at > job.last);
-  if (live && job && job.running && time - job.last - 2 >= EARLY_SECONDS) {
+  if (live && job && job.running && !job.ended && time - job.last - 2 >= EARLY_SECONDS) {
     early.want(round, job.job, job.last || 0, round);
   }
   if (isHeld) report.want(round, job.job, here.at || job.last);
@@ -88,9 +88,9 @@ function reportFor({job, here, live, now: time}) {
   return (live ? isLatest : last.window === here.at) ? last : undefined;
 }
 
-// An early answer stands in for a report until one of its own second, or a later one, is at hand.
+// An early answer stands in for a report until one of its own second, or a later one, is at hand, or the job ends.
 function earlyFor({job, live, now: time}, reported) {
-  const answer = live && job && !early.error && early.of(job.job);
+  const answer = live && job && !job.ended && !early.error && early.of(job.job);
   const isLatest = answer && (reported ? answer.window > reported.window : answer.window >= job.last);
   return isLatest && time - answer.window - 1 <= FRESH_SECONDS ? answer : undefined;
 }
