@@ -70,7 +70,7 @@ TEST(Training, NobodyLeavesACollectiveBeforeAllItsMembersHaveEntered) {
 
 TEST(Training, KeepsItsRateInStepsOfTwoSeconds) {
   const Training training = train({});
-  for (const Nanos length : training.steps) EXPECT_NEAR(length, 2 * kSecond, kSecond / 20);
+  for (const Nanos length : training.steps) EXPECT_NEAR(length, 2 * kSecond, 50 * kMillisecond);
   EXPECT_NEAR(training.events, kRanks * kRankRate * 6, kRanks * kRankRate / 5);
 }
 
