@@ -77,6 +77,7 @@ void count_shed_slices(Observation& seen) {
   const int shed = seen.spec.shed;
   if (shed == 0) return;
   std::vector<WorkerId> numbers;
+  numbers.reserve(seen.spec.shed_workers.size());
   for (const ShedWorker& each : seen.spec.shed_workers) numbers.push_back(each.worker);
   if (const Numbering all = seen.numbering.with(numbers); all != seen.numbering) seen = widened(std::move(seen), all);
   for (PathFacts& lane : seen.lanes) fill_path(kSlicesPerWindow - shed, lane);
