@@ -43,6 +43,7 @@ every engine.
 | Delivery time as a quantile over bytes | One poor link, beside late telemetry from the rest, passed for overload. It is now taken for each source. |
 | Skipping all windows from before the decision, or three at a time | It threw away windows that were nearly done. At three times the capacity, 11.4 s became 13.1. |
 | Giving slices back evenly over 8 s | It overshot by two or three slices before the queue showed, and the neighbour waited each time. |
+| A slower grace whenever deliveries are slow | Sources also wait for a store that is too small, and its reports stopped. Waiting for room has its own rule. |
 | Limiting the peers' CPU with SIGSTOP, for the benchmark | Each SIGCONT wakes every thread, which costs more than the job. It uses CPU quotas. |
 
 ## Judging three tenths of a second
@@ -65,10 +66,13 @@ In the simulated cluster of `Overload.*`, every goal is met at 150%, whether ana
 the capacity the first answers take up to 15 s, and later ones under 10.
 
 `bench/answers/overload.py` runs three real peers. These are single runs of 42 s with seven stragglers, on a machine
-that was itself overloaded, and with slightly earlier settings of the controller. Answers are median / worst, in s.
+that was itself overloaded. All but the first two had slightly earlier settings of the controller, or an earlier build.
+Answers are median / worst, in s.
 
 | at 150% of | workers | answer | slices analysed | whole again after | the small job's answer |
 |---|---|---|---|---|---|
+| CPU, with no shedding | 160 | 18.7 / 23.9, and one not seen | 100% | | 14.0 / 24.0 |
+| CPU | 160 | 3.6 / 8.7 | 32% | 9.4 | 2.2 / **6.5**, and 2.5 after the first |
 | CPU | 160 | 4.3 / 9.2 | 36% | 2.4 | **3.6 / 8.0** |
 | CPU | 240 | 3.5 / 9.4 | 29% | 8.2 | 3.0 / **7.7** |
 | disk | 240 | 4.1 / 6.8, and one **not seen** | 34% | 6.7 | 2.8 / **3.7** |

@@ -81,7 +81,8 @@ wire::Task<> Grace::count() {
       if (!is_fleet || open != stream.grace_begun_before) stream.count_senders(now);
       const bool congested = context_.delivery_times.wanted(id) &&
                              cluster::strain_of(context_.ledger(), context_.roll, id).delay > kCongested;
-      if (slow_writes || congested) stream.grace.fell_behind(now);
+      if (congested) stream.grace.was_congested(now);
+      if (slow_writes) stream.grace.fell_behind(now);
       stream.grace.tick(now, open != 0 && context_.ledger().spans_end() >= open, open);
       for (auto& [number, window] : stream.windows) {
         if (window.grace_from) window.grace_withheld += stream.grace.withheld_from(number);

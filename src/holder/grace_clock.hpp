@@ -53,10 +53,15 @@ class GraceClock {
   }
   // The holder failed to write a segment, or kept one waiting.
   void fell_behind(Nanos now) { behind_until_ = now + kLongestBackOff; }
+  // The job's deliveries are slow. If they have been waiting for room, `lacked_room` alone decides.
+  void was_congested(Nanos now) {
+    if (now >= short_of_room_until_) fell_behind(now);
+  }
   // It had no room for a segment of `window`, while `next` was the job's first open one. It is `stuck` if it has none
   // for that one either, and only that one's report can free any. If so for long, more grace would only delay the
   // reports.
   void lacked_room(Nanos now, WindowId window, WindowId next, bool stuck) {
+    short_of_room_until_ = now + analysis::kHorizonWindows * kWindowLength;
     if (stuck && std::exchange(stuck_in_, next) != next) stuck_since_ = now;
     if (stuck && (next <= outgrown_through_ || now - stuck_since_ >= kLongestBackOff))
       outgrown_through_ = next + analysis::kHorizonWindows;
@@ -78,6 +83,7 @@ class GraceClock {
   void hold(Nanos now) { held_until_ = now + kHold; }
 
   Nanos reading_ = 0, ticked_at_ = 0, held_until_ = 0, behind_until_ = 0, stuck_since_ = 0, withheld_ = 0;
+  Nanos short_of_room_until_ = 0;
   Recent kept_out_, arriving_;
   WindowId backlog_through_ = 0, stuck_in_ = 0, outgrown_through_ = 0;
   bool outage_ = true;
