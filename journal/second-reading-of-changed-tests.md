@@ -64,3 +64,16 @@ The reader found no data race or dangling reference in the handshake threads, th
 It did find a likely false report from ThreadSanitizer. The relay reads an exception that another thread may free, and the count that orders the two is inside libstdc++, where the sanitizer cannot see it. Joining that thread first avoids it.
 
 Shedding also reaches older tests. Those of retention, pins and a full budget have jobs of over 500,000 events a second, and some demand complete reports. A starved machine can now fail them, where it only slowed them before.
+
+## Afterwards
+
+45998fa8 ported the deleted test, restored the small store's rate, gave the slice of 72M events more time, mended five mutants and joined the relay's thread. The reader wrote that patch. The archive's two mutants are still stale.
+
+The reader also checked the later changes, up to 28042752.
+
+| test | change | finding |
+|---|---|---|
+| the poison scenarios | The poison strikes as a name is copied. | As strict. Some peer must still die of it. |
+| a paused Flink source, and one Spark query | Each waits for its own precondition. | As strict. Their assertions are the same. |
+| exits from a static job | The first worker makes contact before the busy one starts. | As strict. |
+| `Service.CommitsAndFollowsThroughMembersAndOthers` | A read's revision must lie between two writes, where it had to equal the first. | Accepted, since witnesses take revisions too. A member that echoed the revision asked for would still fail. |
