@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "analysis/jobs.hpp"
 #include "analysis/script.hpp"
 
 namespace holdup::analysis {
