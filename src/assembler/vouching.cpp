@@ -1,5 +1,7 @@
 #include "assembler/vouching.hpp"
 
+#include <algorithm>
+
 namespace holdup::assembler {
 namespace {
 
@@ -22,7 +24,7 @@ void learn_vouches(cluster::Vouches& known, const std::vector<wire::Vouch>& stat
     if (has_lapsed(vouch, window) && !known.contains(vouch.first)) continue;
     cluster::Vouched& each = known[vouch.first];
     if (each.vouch.began != vouch.began) {
-      const bool stood = each.vouch.began != 0 && each.vouch.began < vouch.began &&
+      const bool stood = each.vouch.began != 0 && each.vouch.began < std::min(vouch.began, window_start(window + 1)) &&
                          !(each.vouch.is_dismissed() && each.vouch.until < window_start(window));
       const bool in_debt = each.in_debt || (stood && !each.answered && !each.written_off);
       each = {.vouch = vouch, .inherited = each.vouch.began != 0, .in_debt = in_debt};

@@ -291,6 +291,20 @@ TEST_F(Coordinated, ABlocksNextUserDoesNotAnswerForOneThatWasNeverHeard) {
   for (int window = 1; window <= 5; ++window) EXPECT_EQ(report(window).complete, window == 5) << window;
 }
 
+TEST_F(Coordinated, ABlockIsNotListedBeforeItWasVouchedForThoughALateWatermarkTellsOfItsReuse) {
+  at(1.5);
+  cut_off(driver);
+  at(2.2);
+  driver.vouch(20, 10);
+  at(2.6);
+  driver.dismiss(20, Dismissal::lost);
+  driver.vouch(20, 10);
+  launch(run, {20});
+  at(2.8);
+  reconnect(driver);
+  EXPECT_EQ(amiss_through(4), "2: 20 silent");
+}
+
 TEST_F(Coordinated, TheGoodbyeOfABlocksLastUserDoesNotAnswerForItsNext) {
   at(1.3);
   driver.finish();
