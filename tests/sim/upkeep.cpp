@@ -312,7 +312,10 @@ class Upkeep {
     const auto is_report = [&](const auto& entry) {
       return entry.first.starts_with("report/") && entry.first.ends_with(cluster_.jobs.front().name);
     };
-    if (machine.status()->current || machine.ready())
+    const peer::Status status = *machine.status();
+    const auto is_kept_here = [&](const peer::JobState& job) { return job.running && status.serves(job.job); };
+    const bool writes = !Stage::of_fleets || std::ranges::any_of(status.jobs, is_kept_here);
+    if (writes && (status.current || machine.ready()))
       throw Violation("promise of copies: a peer whose disk hangs is current or ready");
     if (std::ranges::count_if(stage_.ledger.contents(), is_report) > kMostLedgerReports)
       throw Violation("promise of copies: a hung disk keeps the ledger from being trimmed");
