@@ -247,13 +247,13 @@ TEST(Verdict, UnknownWhenMostAreMissing) {
 
 TEST(DisplacedWork, ANoisyMachineThatKeepsItsShareDoesNotHideAHotKey) {
   const auto work = [](WorkerId id, Nanos now) {
-    if (id == 3 && now >= ms(10'000)) return std::vector<Piece>{{"compute", ms(80), 400}};
+    if (id == 3 && now >= ms(10'000)) return std::vector<jobs::Piece>{{"compute", ms(80), 400}};
     const bool is_noisy = id == 4 && now >= ms(10'000);
     const Nanos when_noisy = now % kSecond < ms(100) ? ms(85) : ms(45);  // so it is last now and then
-    return std::vector<Piece>{{"compute", is_noisy ? when_noisy : ms(20), 100}};
+    return std::vector<jobs::Piece>{{"compute", is_noisy ? when_noisy : ms(20), 100}};
   };
-  const std::vector<Json> all = Ranks{.work = work, .count = 24}.play(20);
-  EXPECT_THAT(answers(all, 13), testing::ElementsAre("slower skew 3"));
+  const std::vector<Json> all = jobs::Ranks{.work = work, .count = 24}.play(20);
+  EXPECT_THAT(jobs::answers(all, 13), testing::ElementsAre("slower skew 3"));
 }
 
 }  // namespace
