@@ -56,3 +56,13 @@ None was confirmed, and no report advised a restart.
 The hot key was no suspect at all, though its worker had four times the records and 75% of the path. A rule excused any extra load while some instance of the operator was twice as slow as its like,
 since work may go to the least loaded. Among 400 noisy machines one nearly always is. The rule now excuses only as much load as slow workers have given up. That changed no total of 300 random jobs.
 The first straggler's lead lapsed for three windows in which a noisier machine held the path. That is not mended.
+
+## 2,000 jobs, on one quiet machine
+
+At `4ee75dd4`, with the peers on 20 cores of 32 and 20 s measured. These did not go on to separate machines, since one machine already shows a failure.
+
+| load | peers | cores with etcd | close to report: median, p99, worst |
+|---|---|---|---|
+| 1,000 jobs | 3 | 5.9 | 0.48, 0.68, 0.72 s |
+| 2,000 mixed jobs, with a flood, 400 faults and a peer killed | 6 | 13.1 | 0.86, 1.98, 2.98 s |
+| 2,000 jobs with TLS | 6 | 8.0 | the first peer never caught up, and events went unacknowledged |
