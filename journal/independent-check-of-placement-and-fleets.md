@@ -39,6 +39,7 @@ Of 2,980 fresh seeds from 110000000 on, in all twelve modes, six failed (finds 5
 | 6 | `--fleet --upkeep 110001020`, 110002042 and 110002086: a peer that kept no running job did not notice its hung disk. It wrote no reports. | The check was wrong, and is narrowed in 8220fa41. |
 | 7 | `--fleet 110004051` at 8220fa41: with one slow disk, a grouped job's analysis took 3.7 s, and no other peer published in its place. The report came after 3.98 s, where 3 s are allowed. | Open. |
 | 8 | `--fleet --placed-upkeep 110001063` at bc4f240b: a job whose last report had no body in the ledger was not forgotten. | The janitor had meanwhile come to count such a report. It shows that a last report is not always whole in the ledger, as when the goodbye is late. |
+| 9 | The eight seeds from `--fleet --placed-upkeep 110000000` at 510a65f7 had not ended after 13 minutes of CPU, at 1.9 GB, and were stopped. They are not in the count above. | Not explained. All eight pass at 8220fa41, where they may be other runs. |
 
 ## Failed runs that were not finds, and wrong guesses
 
