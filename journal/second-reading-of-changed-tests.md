@@ -77,3 +77,8 @@ The reader also checked the later changes, up to 28042752.
 | a paused Flink source, and one Spark query | Each waits for its own precondition. | As strict. Their assertions are the same. |
 | exits from a static job | The first worker makes contact before the busy one starts. | As strict. |
 | `Service.CommitsAndFollowsThroughMembersAndOthers` | A read's revision must lie between two writes, where it had to equal the first. | Accepted, since witnesses take revisions too. A member that echoed the revision asked for would still fail. |
+
+## Read by someone else
+
+- 45998fa8 only adds a test, raises one test's load, gives a flood more time to begin, and joins a thread sooner. It eases nothing. The test whose load it raised then caught a fault of shedding, though that failed at the old load too.
+- 8220fa41 excuses a hung disk only on a fleet's peer that keeps no running job. Such a peer writes no report, so it cannot be behind on them. The check that the ledger is still trimmed stays.
