@@ -39,3 +39,18 @@ A disk now counts as slow for a read of over 0.5 s, as for a write, so fetches l
 
 Of 150 scripted runs with cut links and slow writes as well, 33 had a report over 3 s late. One was this, and now takes 3.7 s for 7.6. In the other 32 the window waited for a source that was cut off from one holder while
 another's writes took seconds. That is two failures, and its events have no second disk meanwhile.
+
+## On a quiet machine
+
+At `c79516d2`, on 32 idle cores. Times are the median, the 95th percentile and the worst, in seconds. The first four rows have twenty onsets each, ten at once.
+
+| while a straggler or freeze begins | goal | answer | final report |
+|---|---|---|---|
+| nothing else | 2 | 1.50, **2.18**, 2.20 | 1.54, 2.25, 2.25 |
+| the culprit is killed | 3 | 1.79, 2.28, 2.36 | 7.43, 7.81, 7.92 |
+| a zone of three is lost | 3 | 1.44, 1.75, 1.84 | 1.39, 1.80, 1.90 |
+| two peers of six are lost | 3 | 1.43, 1.99, 2.31 | 1.43, 2.02, 2.38 |
+| 150% of the CPU for 120 s; whole again after 13.3 s | 10 | 4.11, 6.14, 9.02 | |
+| a small job beside that | 3 | **3.70, 5.20**, 5.34 | |
+
+The two late onsets of the first row began in the last eighth of a window, and the next whole window did not make a lead.

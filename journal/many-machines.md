@@ -66,3 +66,13 @@ At `4ee75dd4`, with the peers on 20 cores of 32 and 20 s measured. These did not
 | 1,000 jobs | 3 | 5.9 | 0.48, 0.68, 0.72 s |
 | 2,000 mixed jobs, with a flood, 400 faults and a peer killed | 6 | 13.1 | 0.86, 1.98, 2.98 s |
 | 2,000 jobs with TLS | 6 | 8.0 | the first peer never caught up, and events went unacknowledged |
+
+At `c79516d2`, after two causes of that were removed:
+
+| load | cores with etcd | outcome |
+|---|---|---|
+| 2,000 jobs for 45 s, with stores that filled | 12.5 | Reports took 0.72, 1.06 and 1.30 s, and held every event. |
+| with TLS | 14.8 | Every event was acknowledged, and the peers published 67,552 reports. Some took 25 s, and the reader saw only 45,522. |
+| with TLS, starting over 15 s in place of 5 | 10.0 | Two peers were not ready at the end, and events went unacknowledged. The reader saw 45,518 reports. |
+
+The reader's stream ends when its peer stops being ready. That it ended after nearly the same count in both runs suggests some fixed limit, which we have not found.

@@ -12,7 +12,9 @@ int main() {
   constexpr std::int64_t kSecond = 1'000'000'000;
   // Far enough ahead that the recording is done before the window closes.
   const std::int64_t start = (std::time(nullptr) + 8) * kSecond;
-  const holdup_options options{.size = sizeof options, .job = "flood", .workers = kWorkers, .paced_from_ns = start};
+  // Each ring holds all of its worker's events, or waiting for room would take most of that time.
+  const holdup_options options{
+      .size = sizeof options, .job = "flood", .workers = kWorkers, .ring_events = 1U << 20U, .paced_from_ns = start};
   holdup_job* job = holdup_open(&options);
   for (std::uint32_t number = 0; number < kWorkers; ++number) {
     holdup_worker* worker = holdup_worker_open(job, number, nullptr, nullptr, nullptr);
