@@ -76,3 +76,7 @@ At `c79516d2`, after two causes of that were removed:
 | with TLS, starting over 15 s in place of 5 | 10.0 | Two peers were not ready at the end, and events went unacknowledged. The reader saw 45,518 reports. |
 
 The reader's stream ends when its peer stops being ready. That it ended after nearly the same count in both runs suggests some fixed limit, which we have not found.
+
+## 4. Does training at 16,384 ranks keep up, now that its walk is cheaper?
+
+The walk fell from 3 s to 0.16 s a window in the engine's benchmark, and more windows may be analysed at once. Only the machines of the second run can carry that load.
