@@ -88,3 +88,8 @@ The estimates of memory in `cost.cpp` have no term for samples. A slice whose sa
 
 In a Flink SQL join with 60% on one key, the share was given as 50%. The join's other input counts as records too, and a backlog may have been building before the subtask. That run also
 showed generated code as the job's own line, above the user's function, so a class with no source file is now passed over.
+
+## Open: a key's share is too low while its worker's queue grows
+
+`test_a_hot_key_has_its_share_and_its_text_stays_in_the_job` failed on a slow host, where a key with 60% of the input read 43 to 50%. The source sent 400 records a second, but the hot worker could take only 130 of its 280,
+and its buffers had not yet held the source back. `share` is of the records that the stage processed, so it misses those that queue. It has to be of those that arrive.

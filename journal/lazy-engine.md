@@ -193,3 +193,12 @@ What is left at 4,000 workers is about 6 µs for each segment, spread evenly ove
 
 **A wrong turn.** To lower the bound on memory I limited the decoded groups to 16 bytes for each event of the slice. A memory test then ran for ten minutes, presumably because one worker's groups were over the limit and were decoded again at every hop.
 The fixed limit of 96 MiB had the same cliff, only further out. The limit now grows by an eighth each time that it is reached.
+
+## Beside release 0.4.0, on a quiet machine
+
+Three alternate runs of 15 s each, with the same load generator. These are the cores of three peers and etcd; the manual has the stream's.
+
+| load | 0.4.0 | at `9799f63e` | goal |
+|---|---|---|---|
+| lock-step shuffle | 1.83 to 2.08 | 0.64 to 0.78 | 0.9 |
+| 4,000 workers at 10,000 events/s | 3.29 to 3.63 | 1.00 to 1.23 | 1.2 |

@@ -80,3 +80,12 @@ The reader's stream ends when its peer stops being ready. That it ended after ne
 ## 4. Does training at 16,384 ranks keep up, now that its walk is cheaper?
 
 The walk fell from 3 s to 0.16 s a window in the engine's benchmark, and more windows may be analysed at once. Only the machines of the second run can carry that load.
+
+**At `9799f63e`**, on machines without AVX-512, with no peer lost. No verdict was wrong.
+
+| load | whole reports | close to report, median and worst | the straggler was named after |
+|---|---|---|---|
+| training, 330M events/s while healthy | 71 of 71 | 1.5 s, 3.4 s | 10.0 s, which is under two of its slow steps |
+| stream, 325M events/s | 42 of 46 | 2.3 s, 4.7 s | 3.9 s |
+
+So training keeps up. In the stream's last seconds one window waited 2 s for a peer, and the job then shed. Its reports said so. We have not found what that peer was doing.
