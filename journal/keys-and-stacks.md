@@ -89,7 +89,16 @@ The estimates of memory in `cost.cpp` have no term for samples. A slice whose sa
 In a Flink SQL join with 60% on one key, the share was given as 50%. The join's other input counts as records too, and a backlog may have been building before the subtask. That run also
 showed generated code as the job's own line, above the user's function, so a class with no source file is now passed over.
 
-## Open: a key's share is too low while its worker's queue grows
+## A key's share was too low while its worker's queue grows
 
 `test_a_hot_key_has_its_share_and_its_text_stays_in_the_job` failed on a slow host, where a key with 60% of the input read 43 to 50%. The source sent 400 records a second, but the hot worker could take only 130 of its 280,
-and its buffers had not yet held the source back. `share` is of the records that the stage processed, so it misses those that queue. It has to be of those that arrive.
+and its buffers had not yet held the source back. `share` was of the records that the stage processed, so it missed those that queue.
+
+| the records that arrive are taken from | result on the failed run |
+|---|---|
+| the messages that a worker is sent, against those that it takes | Useless. Flink's buffers grow as they queue, and the hot worker had two events a second. |
+| the stage's usual load, times what the sources read against their usual | 53 to 58% at first, and 48% after 90 s. The usual load was 319 of 400 after a warm-up, and it was learnt again under the fault. |
+| the stage's own part of what the sources read, learnt while none of its workers is flat out | Chosen. |
+
+The correction has both signs. Under back-pressure a slow source reads in bursts, twenty seconds apart, and the uncorrected share drifted from 54% to 75% between them.
+A stage that has never kept up has no such past, and its shares are still of what it processed. So a change in a filter before the stage, during a hot key, is put down to the hot worker.

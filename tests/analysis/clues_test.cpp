@@ -137,6 +137,18 @@ TEST(Clues, SeveralKeysOnOneWorkerCanBeSpread) {
   EXPECT_EQ(verdict_on_keys({})["keys"], Json::array());
 }
 
+// The key comes to have 60% of the batches. Its scorer is sent 70%, and can take only half of those.
+TEST(Clues, AKeysShareCountsTheRecordsThatQueueForItsWorker) {
+  Stream stream{.cost = [](WorkerId, Nanos) { return ms(55); }};
+  stream.key = [](WorkerId batch, Nanos now) { return now >= kCluesChangeAt && batch % 5 < 3 ? 0 : batch; };
+  Script script = stream.write(kCluesWindows);
+  for (Nanos time = 0; time < kCluesChangeAt; time += ms(500))
+    script[1].vitals[time].samples.keys = {{"score", 625, {}}};
+  for (Nanos time = kCluesChangeAt; time < kCluesWindows * kSecond; time += ms(500))
+    script[1].vitals[time].samples.keys = {{"score", 700, {{"", 600}}}};
+  EXPECT_NEAR(share_of(last_finding(script)["keys"], {{"key", "key #1"}}), 0.6, 0.02);
+}
+
 TEST(Clues, AnotherOperatorsKeysAreNotShown) { EXPECT_FALSE(verdict_on_keys({{"", 400}}, "log").contains("keys")); }
 
 }  // namespace

@@ -21,6 +21,9 @@ struct HeavyKeys {
   std::string label(std::size_t rank) const;
 };
 
+// Adds this window to the inflow of each keyed stage that kept up in it.
+void learn_inflows(const Case& now, Past& next);
+
 // `earlier` has the culprit's counts of earlier windows, and gains this one's. There is no answer unless the finding is
 // `skew`, and enough of its worker's keys were counted.
 std::optional<HeavyKeys> find_heavy_keys(const Case& now, const Finding& finding, KeyTally& earlier);
