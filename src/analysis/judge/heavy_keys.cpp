@@ -69,7 +69,8 @@ void count_keys(const Case& now, const Finding& finding, OpId op, KeyTally& tall
   // A worker that is flat out takes what it can, not what it is sent. Its load is what the others did not get.
   if (const auto sent = records_sent_to(now, finding.op);
       sent && is_flat_out && finding.evidence.measure == "records") {
-    load += *sent - stage_load;
+    if (*sent == 0) return;
+    load = std::max<std::int64_t>(load + *sent - stage_load, 0);
     stage_load = *sent;
   }
   tally = {std::move(sum.heavy), sum.records, bounded(faded(tally.load) + load),
