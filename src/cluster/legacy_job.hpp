@@ -11,7 +11,7 @@
 
 namespace holdup::cluster {
 
-// Nothing if the value is of format 3. Throws Error if it is malformed.
+// Nothing if the value is of a later format. Throws Error if it is malformed.
 std::optional<std::pair<JobRecord, SourceTable>> read_legacy_job(std::string_view value);
 
 }  // namespace holdup::cluster

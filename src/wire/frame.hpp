@@ -22,7 +22,7 @@ namespace holdup::wire {
 
 inline constexpr std::uint16_t kWireVersion = 1;
 // The messages that go in frames. Two programs talk only if they have the same.
-inline constexpr std::string_view kProtocol = "3";
+inline constexpr std::string_view kProtocol = "4";
 inline constexpr std::array<char, 4> kFrameMagic{'\xB7', 'H', 'U', 'P'};
 inline constexpr std::uint64_t kGreetingId = 0;
 inline constexpr std::uint8_t kGreetingType = 255;
