@@ -8,6 +8,7 @@ import tarfile
 from pathlib import Path
 
 import pytest
+import yaml
 from conda_forge import conda
 from hosts import ISOLATE, why_unavailable
 from local_cluster import ROOT
@@ -50,3 +51,10 @@ def test_peers_and_founders_are_dealt_out_over_zones(values: list[str], replicas
 
 def test_too_few_peers_are_refused() -> None:
     assert "peers must be at least 5" in render("tolerate=2").stderr
+
+
+@pytest.mark.parametrize("value", ["::", "fd00::", "a #b", "a: b", 'a"b'])
+def test_an_options_value_stays_text(value: str) -> None:
+    documents = yaml.safe_load_all(render(f"options.listen={value}").stdout)
+    (peers,) = (document for document in documents if document and document["kind"] == "StatefulSet")
+    assert f"--listen={value}" in peers["spec"]["template"]["spec"]["containers"][0]["args"]

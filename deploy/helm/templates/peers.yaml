@@ -61,7 +61,7 @@ spec:
             - --zone={{ $zone }}
             {{- end }}
             {{- range $option, $value := .Values.options }}
-            - --{{ $option }}={{ kindIs "float64" $value | ternary (int64 $value) $value }}
+            - {{ printf "--%s=%v" $option (kindIs "float64" $value | ternary (int64 $value) $value) | quote }}
             {{- end }}
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}

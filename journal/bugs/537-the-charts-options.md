@@ -1,0 +1,12 @@
+# 537: the chart's documented settings
+
+**Found by** a reviewer (a model), who rendered the chart with `options.listen: "::"`.
+
+**Cause.** Options were written into the pod's `args` unquoted. YAML reads an item that ends in a colon as a map, so the StatefulSet was invalid.
+A value with ` #` was silently cut short, and one with `: ` became a map too.
+
+**Fix.** Each option is quoted. It costs nothing.
+
+**Test.** `test_an_options_value_stays_text` in `tests/kubernetes/test_chart.py`. Four of its five values failed without the fix.
+
+**Still open.** Changing `storage.size` makes `helm upgrade` fail, as Kubernetes forbids any change to a StatefulSet's claim templates.
