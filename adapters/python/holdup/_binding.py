@@ -16,7 +16,7 @@ from types import FrameType
 from typing import Any, NamedTuple, NewType, NoReturn
 
 from holdup._library import Options, TurnedOff, load
-from holdup._stacks import Sampler, describe
+from holdup._stacks import Sampler, Stack, describe, walk
 
 Operator = NewType("Operator", int)
 NO_OP = Operator(0)
@@ -287,7 +287,7 @@ class Worker:
         job = self._job
         if self._handle and job._process == os.getpid():
             if not job._samplers:
-                job._samplers.append(Sampler(job.stack_of, lambda: bool(job._handle)))
+                job._samplers.append(Sampler(job._tell_stack, lambda: bool(job._handle)))
             job._samplers[0].watched[self._number] = threading.current_thread()
 
     def advance(self, t: int) -> None:
@@ -474,10 +474,13 @@ class Job:
 
     def stack_of(self, worker: int, innermost: FrameType, native_id: int | None = None) -> None:
         """`stack` for a frame of Python's. With its thread's `native_id`, a blocking call names its remote address."""
+        self._tell_stack(worker, list(walk([innermost])), native_id)
+
+    def _tell_stack(self, worker: int, stack: Stack, native_id: int | None) -> None:
         remote = ctypes.create_string_buffer(128)
         if native_id:
             self._c.holdup_remote_address(native_id, remote, len(remote))
-        self.stack(worker, *describe(innermost), os.fsdecode(remote.value))
+        self.stack(worker, *describe(stack), os.fsdecode(remote.value))
 
     def runtime_paused(self, paused: bool) -> None:
         self._c.holdup_runtime_paused(self._handle, paused)

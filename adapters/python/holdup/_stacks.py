@@ -1,16 +1,22 @@
-"""Turns Python's frames into a stack's text, and samples threads in the background."""
+"""Reads the stacks of Python's threads, turns them into text, and samples them in the background."""
 
 from __future__ import annotations
 
+import _thread
 import functools
+import gc
+import operator
 import os
 import random
 import sys
 import threading
 import time
-import traceback
-from collections.abc import Callable
-from types import FrameType
+from collections.abc import Callable, Iterable, Iterator
+from itertools import accumulate, chain, compress, repeat, starmap, takewhile
+from types import CodeType, FrameType
+from typing import Any, Optional
+
+Stack = list[tuple[CodeType, Optional[int]]]  # each call's code and line, innermost first
 
 _SLICE_S = 0.1
 _NOT_OWN = ("<frozen", os.path.dirname(os.__file__) + os.sep, os.path.dirname(__file__) + os.sep)
@@ -27,20 +33,65 @@ def _shown(path: str) -> str:
     return path.rpartition("-packages/")[2] if "-packages/" in path else os.path.basename(path)
 
 
-def describe(innermost: FrameType) -> tuple[list[str], int]:
+def describe(stack: Stack) -> tuple[list[str], int]:
     """The frames, innermost first, and the place of the innermost that is the job's own."""
-    places = [(frame.f_code, line) for frame, line in traceback.walk_stack(innermost)]
-    frames = [f"{code.co_name} ({_shown(code.co_filename)}:{line or code.co_firstlineno})" for code, line in places]
-    return frames, next((i for i, (code, _) in enumerate(places) if is_own(code.co_filename)), 0)
+    frames = [f"{code.co_name} ({_shown(code.co_filename)}:{line or code.co_firstlineno})" for code, line in stack]
+    return frames, next((i for i, (code, _) in enumerate(stack) if is_own(code.co_filename)), 0)
+
+
+def has_interpreter_lock() -> bool:
+    return bool(getattr(sys, "_is_gil_enabled", lambda: True)())
+
+
+def walk(innermost: Iterable[FrameType | None]) -> Iterator[tuple[CodeType, int | None]]:
+    """The stack of the one frame that is given. It is lazy, and runs no bytecode."""
+    steps: Iterator[Any] = chain(innermost, repeat("f_back"))
+    return map(operator.attrgetter("f_code", "f_lineno"), takewhile(bool, accumulate(steps, getattr)))
+
+
+def stacks_of(threads: Iterable[threading.Thread]) -> list[Stack]:
+    """Empty for a thread that runs no Python, and for all if there is no interpreter lock to make reading them safe.
+
+    Nothing else may run while this holds frames. A function that returned meanwhile would leave its locals alive, such
+    as a file that is yet to be flushed. And Python 3.11 may collect garbage inside `sys._current_frames`, under a lock
+    that freeing the garbage needs.
+
+    Python changes threads only between bytecodes. So every step here is a lazy iterator of built-in functions, and one
+    call of `list` runs them all. The job cannot see that the collector is off in between.
+    """
+    if not has_interpreter_lock():
+        return [[] for _ in threads]
+    frames: dict[Any, FrameType] = {}
+    walks = [walk(map(frames.get, [thread.ident])) for thread in threads]
+    stacks: list[Stack] = []
+    was_collecting: list[bool] = []
+    once = [()]
+    reading = chain(
+        map(was_collecting.append, starmap(gc.isenabled, once)),
+        starmap(gc.disable, once),
+        map(frames.update, starmap(sys._current_frames, once)),
+        map(stacks.append, map(list, walks)),
+    )
+    restoring = chain(starmap(frames.clear, once), starmap(gc.enable, compress(once, was_collecting)))
+    try:
+        list(chain(reading, restoring))
+    finally:
+        list(restoring)
+    return stacks
+
+
+def start_unlisted(function: Callable[[], object]) -> None:
+    """On a daemon thread that `threading` does not list, since a job may join all that it does."""
+    _thread.start_new_thread(function, ())
 
 
 class Sampler:
     """Calls `tell` for each watched thread about once a slice, at random instants, for as long as `is_open`."""
 
-    def __init__(self, tell: Callable[[int, FrameType, int | None], None], is_open: Callable[[], bool]) -> None:
+    def __init__(self, tell: Callable[[int, Stack, int | None], None], is_open: Callable[[], bool]) -> None:
         self.watched: dict[int, threading.Thread] = {}
         self._tell, self._is_open = tell, is_open
-        threading.Thread(target=self._run, name="holdup-stacks", daemon=True).start()
+        start_unlisted(self._run)
 
     def _run(self) -> None:
         pauses = random.Random()  # the job may have seeded the module's own
@@ -49,13 +100,7 @@ class Sampler:
             time.sleep(pauses.uniform(0.5, 1.5) * _SLICE_S)
 
     def _sample(self) -> None:
-        frames = other_threads_frames()
-        for number, thread in list(self.watched.items()):
-            if thread.is_alive() and (frame := frames.get(thread.ident or 0)):
-                self._tell(number, frame, thread.native_id)
-
-
-def other_threads_frames() -> dict[int, FrameType]:
-    frames = sys._current_frames()
-    del frames[threading.get_ident()]  # it refers to `frames`, and that cycle would keep the threads' data alive
-    return frames
+        watched = self.watched.copy()
+        for (number, thread), stack in zip(watched.items(), stacks_of(watched.values())):
+            if stack and thread.is_alive():
+                self._tell(number, stack, thread.native_id)

@@ -6,6 +6,7 @@ import asyncio
 import sys
 from typing import Any
 
+from holdup._stacks import has_interpreter_lock
 from holdup.dask._hooks import guard
 from holdup.dask._scheduler import SchedulerRecorder
 from holdup.dask._worker import WorkerRecorder
@@ -20,7 +21,7 @@ def dask_setup(server: Any) -> None:
     distributed = sys.modules["distributed"]
     if not guard.knows(distributed.__version__, OLDEST, NEWEST) or server.id in _recorders:
         return
-    if not getattr(sys, "_is_gil_enabled", lambda: True)():
+    if not has_interpreter_lock():
         guard.stay_out("it needs Python's global interpreter lock")
     elif isinstance(server, distributed.Scheduler):
         _recorders[server.id] = SchedulerRecorder(server)

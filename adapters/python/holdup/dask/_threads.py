@@ -10,14 +10,12 @@ import itertools
 import os
 import sys
 import threading
-import traceback
 from collections.abc import Hashable
 from dataclasses import dataclass
-from types import FrameType
 from typing import Any
 
 from holdup import NO_OP, Operator, Worker
-from holdup._stacks import is_own, other_threads_frames
+from holdup._stacks import Stack, is_own, stacks_of
 from holdup.dask._event_loop import NUMBERS_PER_WORKER, TASK_CHANNEL, EventLoop
 from holdup.dask._labels import Label
 
@@ -44,9 +42,9 @@ def _input_bytes(task: Any) -> int:
     return int(size)
 
 
-def _place_in_code(innermost: FrameType) -> str:
+def _place_in_code(stack: Stack) -> str:
     """The innermost function of the user's own, if there is one."""
-    codes = [frame.f_code for frame, _ in traceback.walk_stack(innermost)]
+    codes = [code for code, _ in stack]
     code = next((code for code in codes if is_own(code.co_filename)), codes[0])
     return f"{code.co_name} ({os.path.basename(code.co_filename)})"
 
@@ -103,11 +101,11 @@ class Threads:
                 self._end(thread)
 
     def tell_frames(self) -> None:
-        frames = other_threads_frames()
-        for thread in list(self._threads.values()):
-            if thread.key is not None and (frame := frames.get(thread.thread.ident or 0)):
-                self._loop.job.frame(thread.number, _place_in_code(frame))
-                self._loop.job.stack_of(thread.number, frame, thread.thread.native_id)
+        busy = [thread for thread in list(self._threads.values()) if thread.key is not None]
+        for thread, stack in zip(busy, stacks_of(thread.thread for thread in busy)):
+            if stack:
+                self._loop.job.frame(thread.number, _place_in_code(stack))
+                self._loop.job._tell_stack(thread.number, stack, thread.thread.native_id)
 
     def _open(self) -> Thread | None:
         for thread in list(self._threads.values()):

@@ -4,22 +4,22 @@ from __future__ import annotations
 
 import os
 import traceback
-from types import FrameType
+
+from holdup._stacks import Stack
 
 _NOT_THE_SCRIPT = ("<", os.path.dirname(os.__file__) + os.sep, os.path.dirname(os.path.dirname(__file__)) + os.sep)
 
 
-def place(frame: FrameType | None) -> str:
+def place(stack: Stack) -> str:
     """The innermost of the script's own lines in a stack, or else the innermost outside PyTorch."""
     fallback = ""
-    while frame:
-        path = frame.f_code.co_filename
+    for code, line in stack:
+        path = code.co_filename
         if _is_foreign(path):
-            text = f"{frame.f_code.co_name} ({os.path.basename(path)}:{frame.f_lineno})"
+            text = f"{code.co_name} ({os.path.basename(path)}:{line})"
             if "-packages/" not in path:
                 return text
             fallback = fallback or text
-        frame = frame.f_back
     return fallback
 
 

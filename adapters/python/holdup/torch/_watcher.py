@@ -2,10 +2,10 @@
 
 from __future__ import annotations
 
-import sys
 import threading
 
 from holdup import Job
+from holdup._stacks import stacks_of, start_unlisted
 from holdup.torch._clock import SLICE_NS
 from holdup.torch._frames import place
 from holdup.torch._rank import Rank
@@ -20,12 +20,16 @@ class Watcher:
         self._number = number
         self._running = threading.Lock()  # a wait for a lock costs far less than one for an Event
         self._running.acquire()
-        self._thread = threading.Thread(target=rank.guard.hook(self._watch), name="holdup", daemon=True)
-        self._thread.start()
+        self._stopped = threading.Event()
+        start_unlisted(self._run)
 
     def stop(self) -> None:
         self._running.release()
-        self._thread.join(_LONGEST_STOP_S)
+        self._stopped.wait(_LONGEST_STOP_S)
+
+    def _run(self) -> None:
+        self._rank.guard.hook(self._watch)()
+        self._stopped.set()
 
     def _watch(self) -> None:
         sampled_slice = 0
@@ -40,6 +44,7 @@ class Watcher:
             is_stopping = self._running.acquire(timeout=pause_ns / 1e9)
 
     def _sample(self, thread: threading.Thread) -> None:
-        if frame := sys._current_frames().get(thread.ident or 0):
-            self._job.frame(self._number, place(frame))
-            self._job.stack_of(self._number, frame, thread.native_id)
+        (stack,) = stacks_of([thread])
+        if stack:
+            self._job.frame(self._number, place(stack))
+            self._job._tell_stack(self._number, stack, thread.native_id)
