@@ -80,6 +80,14 @@ def test_only_a_wait_in_which_the_device_blocks_is_recorded_and_that_before_it_e
     assert device.recorded() == [("run", 0), ("run", 30), ("wait_group", 60)]
 
 
+@pytest.mark.parametrize("hip", [None, "6.2"])
+def test_an_amd_device_is_timed_by_the_host(device: Device, hip: str | None) -> None:
+    sys.modules["torch"].version.hip = hip
+    rank = SimpleNamespace(clock=(host := mock.Mock()))
+    importlib.import_module("holdup.torch._device").follow(rank, mock.Mock())
+    assert (rank.clock is host) == bool(hip)
+
+
 def test_the_clocks_do_not_drift_apart(device: Device) -> None:
     for _ in range(101):
         device.record(Timeline.begin, "forward", kernel_ms=1001)

@@ -2,15 +2,20 @@
 
 from __future__ import annotations
 
+import collections
 import copy
+import gc
 import io
 import os
 import pickle
+import random
+import signal
 import sys
+import threading
 import time
 import traceback
 import warnings
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -115,6 +120,19 @@ def compilers(_: int) -> Iterator[object]:
         dist.all_reduce(total := loss.detach() * 2)
         return total
 
+    def overlap(inputs: Any) -> Any:
+        work = dist.all_reduce(scale := inputs.abs(), async_op=True)
+        hidden = inputs.sin()
+        work.wait()
+        return (hidden / scale).cos()
+
+    def finish(inputs: Any, work: Any) -> Any:
+        hidden = inputs.sin()
+        work.wait()
+        return hidden.cos()
+
+    yield torch.compile(overlap, backend=backend)(torch.ones(2))
+    yield torch.compile(finish, backend=backend)(torch.ones(2), dist.barrier(async_op=True))
     model = small_model()
     optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
     compiled_step = torch.compile(step, backend=backend)
@@ -126,6 +144,46 @@ def compilers(_: int) -> Iterator[object]:
     yield torch.jit.script(model).code, torch.jit.trace(model.eval(), torch.ones(2, 4)).code
     yield torch.fx.symbolic_trace(model).code
     yield [str(node.target) for node in torch.export.export(model, (torch.ones(2, 4),)).graph.nodes]
+
+
+def save_and_double(inputs: torch.Tensor, path: str) -> torch.Tensor:
+    torch.save(inputs, path)
+    return 2 * inputs
+
+
+def scripts_and_profiles(_: int) -> Iterator[object]:
+    yield torch.jit.script(save_and_double).code
+    with torch.profiler.profile(with_stack=True) as profile:
+        learn(DistributedDataParallel(small_model()), steps=1)
+    yield sorted(event.name for event in profile.events() if event.name.startswith("nn.Module"))
+
+
+def inputs_with_code(_: int) -> Iterator[object]:
+    """The model ignores them, so none of their code may run."""
+    called = []
+
+    def note(self: object, *_: object) -> Any:
+        called.append(type(self).__name__)
+        return iter("x")
+
+    class Noting(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
+        def __torch_function__(self, function: Any, _: Any, arguments: Any = (), keywords: Any = None) -> Any:
+            note(self)
+            return function(*arguments, **keywords or {})
+
+    model = nn.Linear(1, 1)
+    model.forward = lambda _: None
+    methods = dict.fromkeys("__iter__ __len__ __getitem__ values".split(), note)
+    inputs = [type(base.__name__, (base,), methods)() for base in (Mapping, dict, list, tuple, collections.UserDict)]
+    inputs.append(type("Proxy", (), {"__class__": property(note)})())
+    for methods in {"numel": note}, {"__torch_function__": classmethod(note)}:  # type: ignore[assignment,arg-type]
+        inputs.append(torch.ones(2).as_subclass(type("Subclass", (torch.Tensor,), methods)))
+    plain = torch.ones(2)
+    for each in inputs:
+        model(each)
+    with Noting():
+        model(plain)
+    yield called
 
 
 class Squares:
@@ -156,11 +214,33 @@ def errors(_: int) -> Iterator[object]:
             yield traceback.format_exc()
 
 
+def signals(_: int) -> Iterator[object]:
+    """One that comes during a collection."""
+    for _ in range(3):  # PyTorch's own garbage has callbacks, which would swallow it
+        gc.collect()
+    signal.signal(signal.SIGVTALRM, lambda *_: sys.exit())
+    try:
+        signal.setitimer(signal.ITIMER_VIRTUAL, 0.005)
+        while signal.getitimer(signal.ITIMER_VIRTUAL)[0]:
+            gc.collect()
+        time.sleep(5)
+    except SystemExit:
+        yield "its handler stopped the script"
+
+
+def state(_: int) -> Iterator[object]:
+    yield random.random(), torch.rand(1), [thread.name for thread in threading.enumerate() if "holdup" in thread.name]
+
+
+PARTS = [collectives, messages, reducers, shapes, compilers, loaders_and_pickles, errors]
+PARTS += [inputs_with_code, scripts_and_profiles, signals, state]
+
 if __name__ == "__main__":
     dist.init_process_group("gloo")
     torch.manual_seed(0)
+    random.seed(0)
     with Path(sys.argv[1], str(dist.get_rank())).open("w") as file, warnings.catch_warnings(record=True) as warned:
-        for part in (collectives, messages, reducers, shapes, compilers, loaders_and_pickles, errors):
+        for part in PARTS:
             for seen in part(dist.get_rank()):
                 print(part.__name__, seen, file=file, flush=True)
         print(sorted({str(warning.message).replace(str(os.getpid()), "") for warning in warned}), file=file)

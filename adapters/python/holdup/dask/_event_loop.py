@@ -7,13 +7,13 @@ from __future__ import annotations
 
 import asyncio
 import functools
-import gc
 import itertools
 import os
 import threading
 from collections.abc import Callable
 
 from holdup import NO_OP, Job, Operator
+from holdup._collector import watch_collections
 from holdup.dask._hooks import guard
 
 SCHEDULER = 0
@@ -39,8 +39,7 @@ class EventLoop:
         self._resumptions = itertools.count()
         self.worker.set_thread(threading.get_native_id())
         self.worker.wait()
-        job.runtime_paused(False)
-        gc.callbacks.append(self._note_collection)
+        self._stop_watching_collections = watch_collections(job)
 
     def begin(self, activity: str = CHORES) -> Operator:
         op = self.op(activity)
@@ -77,9 +76,5 @@ class EventLoop:
             asyncio.get_running_loop().call_later(_TELLING_EVERY_S, self.keep_telling, tell)
 
     def close(self) -> None:
-        gc.callbacks.remove(self._note_collection)
+        self._stop_watching_collections()
         self.job.close()
-
-    def _note_collection(self, phase: str, details: dict[str, int]) -> None:
-        if details["generation"] == 2:
-            self.job.runtime_paused(phase == "start")

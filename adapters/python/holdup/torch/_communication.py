@@ -20,6 +20,7 @@ import torch
 import torch.distributed as dist
 
 from holdup.torch._rank import FAILED, Rank
+from holdup.torch._records import elements_of, is_tensor, items_of
 from holdup.torch._timeline import Collective, Message, Receiving, Sending, Timeline, Wait
 
 COLLECTIVE_PATIENCE_NS = 100_000
@@ -179,5 +180,7 @@ class Communication:
 
 
 def _patience(tensors: Any) -> int:
-    size: int = sum(each.numel() * each.element_size() for each in tensors if isinstance(each, torch.Tensor))
+    size: int = sum(
+        elements_of(each) * torch.Tensor.element_size(each) for each in items_of(tensors) if is_tensor(each)
+    )
     return _MESSAGE_PATIENCE_NS + _PATIENCE_NS_PER_BYTE * size

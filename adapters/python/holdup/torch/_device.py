@@ -90,6 +90,8 @@ class DeviceClock(HostClock):
 
 def follow(rank: Rank, device: Any) -> None:
     """A model is about to run on this CUDA device. The rank's timeline is that of the first such device."""
+    if torch.version.hip:  # AMD's devices are called CUDA too, but have no such driver
+        return
     if torch.cuda.is_current_stream_capturing():
         return
     if isinstance(rank.clock, DeviceClock):

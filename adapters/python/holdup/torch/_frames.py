@@ -25,7 +25,9 @@ def place(stack: Stack) -> str:
 
 def is_from_script(error: BaseException) -> bool:
     """A signal's handler may raise while the adapter happens to be running."""
-    return any(_is_foreign(frame.f_code.co_filename) for frame, _ in traceback.walk_tb(error.__traceback__))
+    frames = (frame for frame, _ in traceback.walk_tb(error.__traceback__))
+    others = (frame for frame in frames if str(frame.f_globals.get("__name__")).partition(".")[0] != "torch")
+    return any(_is_foreign(frame.f_code.co_filename) for frame in others)
 
 
 def _is_foreign(path: str) -> bool:

@@ -7,16 +7,17 @@ to start, and with it their numbers and a store through which to agree on the la
 from __future__ import annotations
 
 import atexit
-import gc
 import os
 import threading
+from collections.abc import Callable
 from typing import Any
 
 import torch.distributed as dist
 
 from holdup import Job
+from holdup._collector import watch_collections
 from holdup.torch._clock import HostClock
-from holdup.torch._rank import Rank, never_compile
+from holdup.torch._rank import Rank
 from holdup.torch._timeline import Timeline
 from holdup.torch._watcher import Watcher
 
@@ -29,6 +30,7 @@ class Lifecycle:
         self._job: Job | None = None
         self._size = 0
         self._watcher: Watcher | None = None
+        self._stop_watching_collections: Callable[[], None] = lambda: None
         self._inherited: list[object] = []
 
         set_default_group = dist.distributed_c10d._update_default_pg
@@ -42,8 +44,6 @@ class Lifecycle:
         dist.distributed_c10d._update_default_pg = set_and_follow
         os.register_at_fork(after_in_child=self._after_fork)
         atexit.register(self._at_exit)
-        never_compile(Lifecycle._note_collection)
-        never_compile(Job.runtime_paused)
 
     def _follow(self, group: Any) -> None:
         self._end()
@@ -63,8 +63,7 @@ class Lifecycle:
         self._rank.clock = HostClock(Timeline(self._job, worker))
         self._rank.record(Timeline.begin, "set-up")
         self._watcher = Watcher(self._rank, self._job, number)
-        self._job.runtime_paused(False)
-        gc.callbacks.append(self._note_collection)
+        self._stop_watching_collections = watch_collections(self._job)
 
     def _end(self) -> None:
         if self._watcher and (clock := self._rank.clock):
@@ -78,18 +77,13 @@ class Lifecycle:
 
     def _forget(self) -> None:
         self._rank.clock = self._watcher = None
-        if self._note_collection in gc.callbacks:
-            gc.callbacks.remove(self._note_collection)
+        self._stop_watching_collections()
 
     def _at_exit(self) -> None:
         """The worker ends in doubt, so the exit status decides."""
         self._end()
         if not self._size and os.getpid() == self._process:
             self._rank.guard.stay_out("this process never had a process group")
-
-    def _note_collection(self, phase: str, _: object) -> None:
-        if self._job:
-            self._job.runtime_paused(phase == "start")
 
 
 def _agree_on_run(size: int) -> str:

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-from collections.abc import Mapping
 from typing import Any
 
 import torch
@@ -12,11 +11,11 @@ from torch.utils.data import dataloader
 from holdup.torch import _device
 from holdup.torch._imports import after_import
 from holdup.torch._rank import Rank
+from holdup.torch._records import count_records, elements_of
 from holdup.torch._timeline import OTHER, Timeline
 
 LOADER, FORWARD, EVALUATION, BACKWARD = "data loader", "forward", "evaluation", "backward"
 _OF_THE_MODEL = (FORWARD, EVALUATION, BACKWARD, "optimizer")
-_DEEPEST_INPUT, _WIDEST_INPUT = 4, 16
 
 
 class Phases:
@@ -29,12 +28,12 @@ class Phases:
         self._stage = _Stage()
 
         rank.watch(dataloader._BaseDataLoaderIter, "__next__", self._before_batch, self._leave, is_phase=True)
-        rank.watch(torch.nn.Module, "__call__", self._before_module, self._after_module, is_phase=True)
+        rank.watch_modules(self._before_module, self._after_module)
         rank.watch(torch.autograd, "_engine_run_backward", self._before_backward, self._after_backward)
         register_optimizer_step_pre_hook(rank.callback(lambda *_: self._begin("optimizer")))
         register_optimizer_step_post_hook(rank.callback(self._finish_step))
-        self._watch_saving(torch.serialization, "save")
-        torch.save = torch.serialization.save
+        for name in ("_save", "_legacy_save"):  # TorchScript knows `save` itself by identity
+            self._watch_saving(torch.serialization, name)
         watch_saver = rank.guard.hook(lambda saver: self._watch_saving(saver, "_save_state_dict"))
         after_import("torch.distributed.checkpoint.state_dict_saver", watch_saver)
 
@@ -116,7 +115,7 @@ class _Stage:
 
     def note_step(self, optimizer: Any, messages: int) -> None:
         if not self.label and self._messages[0] < self._messages[1] < messages:
-            weights = sum(weight.numel() for group in optimizer.param_groups for weight in group["params"])
+            weights = sum(elements_of(weight) for group in optimizer.param_groups for weight in group["params"])
             self.label = f" ({weights:,} weights)"
         self._messages = [self._messages[1], messages]
 
@@ -130,19 +129,3 @@ def _first_weight(module: Any) -> Any:
         if child is not None and (weight := _first_weight(child)) is not None:
             return weight
     return None
-
-
-def count_records(inputs: Any, depth: int = 0) -> int:
-    """The tokens, pixels or rows of the first tensor among a model's inputs. Unlike samples, those measure work."""
-    if isinstance(inputs, torch.Tensor):
-        size = inputs.numel()
-        if not isinstance(size, int) or size == 0 or inputs.dim() == 0:
-            return 0
-        if not inputs.is_floating_point() or inputs.is_nested or inputs.dim() == 1:
-            return size
-        return size // int(inputs.shape[1 if inputs.dim() > 3 else -1])
-    if depth < _DEEPEST_INPUT and isinstance(inputs, (tuple, list, Mapping)):
-        for _, each in zip(range(_WIDEST_INPUT), inputs.values() if isinstance(inputs, Mapping) else inputs):
-            if records := count_records(each, depth + 1):
-                return records
-    return 0

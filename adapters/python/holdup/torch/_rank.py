@@ -47,7 +47,7 @@ class Rank:
         self.is_in_backward = False
         self.messages = 0  # that it has asked to send or take
         self._main_thread = threading.main_thread().ident
-        for function in (Rank._is_here, Rank._observe, _NativeMethod.__get__, _do_nothing):
+        for function in (Rank._is_here, Rank._observe, _NativeMethod.__get__, _do_nothing, _leave_out_caller):
             never_compile(function)
 
     def record(self, step: Step, *arguments: Any) -> None:
@@ -59,7 +59,27 @@ class Rank:
 
     def watch_native(self, owner: type, name: str, before: Before, after: After = None) -> None:
         """For a method of a C++ class."""
-        setattr(owner, name, _NativeMethod(vars(owner)[name], self.wrap(getattr(owner, name), before, after)))
+        wrapper = self.wrap(getattr(owner, name), before, after)
+        setattr(owner, name, _NativeMethod(owner, name, wrapper))
+
+    def watch_modules(self, before: Before, after: After) -> None:
+        """The profiler takes every frame of the code of `Module.__call__` for a module's, and reads its `self`."""
+        real = torch.nn.Module.__call__
+        watched = self.wrap(real, before, after, is_phase=True)
+
+        @functools.wraps(real)
+        def call(self: Any, /, *arguments: Any, **keywords: Any) -> Any:
+            if _is_being_traced():
+                return real(self, *arguments, **keywords)
+            try:
+                return (real if rank.is_in_phase else watched)(self, *arguments, **keywords)
+            except BaseException as error:
+                _leave_out_caller(error)
+                raise
+
+        rank = self
+        never_compile(call)
+        torch.nn.Module.__call__ = call
 
     def callback(self, observer: Before) -> Callable[..., Any]:
         """For PyTorch's own hooks."""
@@ -77,8 +97,7 @@ class Rank:
                 result = real(*arguments, **keywords)
                 return result
             except BaseException as error:
-                if error.__traceback__:  # from Python 3.11 on, this leaves the wrapper out
-                    error.__traceback__ = error.__traceback__.tb_next
+                _leave_out_caller(error)
                 raise
             finally:
                 if seen is not None and after:
@@ -97,7 +116,8 @@ class Rank:
     def _observe(self, observer: Before, arguments: tuple[Any, ...], keywords: dict[str, Any]) -> Any:
         compiler = _set_compiler(None)
         try:
-            return observer(*arguments, **keywords)
+            with torch._C.DisableTorchFunction():  # the script's subclasses and modes would see each look at a tensor
+                return observer(*arguments, **keywords)
         except Exception as error:
             if is_from_script(error):
                 raise
@@ -110,16 +130,29 @@ class Rank:
 class _NativeMethod:
     """Gives subclasses that are written in Python the real method. pybind11 would take a wrapper for an override of
     theirs, and the two would call each other for ever.
+
+    The compiler traces `__get__`. It has to find a C++ method there, at whose call it ends one graph and begins the
+    next, or it gives up the whole function. So the class also has the wrapper in that form, under another name.
     """
 
-    def __init__(self, real: Any, wrapper: Callable[..., Any]) -> None:
-        self._real = real
+    def __init__(self, owner: type, name: str, wrapper: Callable[..., Any]) -> None:
+        self._real = vars(owner)[name]
         self._wrapper = wrapper
+        self._name_for_compiler = f"_watched_{name}"
+        setattr(owner, self._name_for_compiler, type(self._real)(wrapper))
 
     def __get__(self, instance: object, owner: type | None = None) -> Any:
+        if _is_being_traced():
+            return getattr(owner if instance is None else instance, self._name_for_compiler)
         if type(instance).__module__.startswith("torch.") and "__dict__" not in vars(type(instance)):
             return MethodType(self._wrapper, instance)
         return self._real.__get__(instance, owner)
+
+
+def _leave_out_caller(error: BaseException) -> None:
+    """Of the traceback. It has that effect from Python 3.11 on."""
+    if error.__traceback__:
+        BaseException.with_traceback(error, error.__traceback__.tb_next)  # a frozen dataclass refuses an assignment
 
 
 def _do_nothing(*_: object) -> None:

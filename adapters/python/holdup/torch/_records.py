@@ -1,0 +1,52 @@
+"""Measures a model's inputs without running any of the script's code, which could fail or use up random numbers.
+
+So it goes by `type`, as `isinstance` asks the object for its `__class__`, and calls the methods of the base classes.
+"""
+
+from __future__ import annotations
+
+import itertools
+from collections import UserDict
+from collections.abc import Iterable
+from typing import Any
+
+import torch
+
+_DEEPEST_INPUT, _WIDEST_INPUT = 4, 16
+
+
+def is_tensor(value: object) -> bool:
+    return issubclass(type(value), torch.Tensor)
+
+
+def items_of(value: Any) -> Iterable[Any]:
+    """What a built-in container or a UserDict holds."""
+    bases = type(value).__mro__
+    if UserDict in bases:
+        return items_of(object.__getattribute__(value, "__dict__").get("data"))
+    if dict in bases:
+        return dict.values(value)
+    return list.__iter__(value) if list in bases else tuple.__iter__(value) if tuple in bases else ()
+
+
+def elements_of(tensor: Any) -> int:
+    """0 if the size is symbolic, or if the script's own `__torch_dispatch__` may be asked for it."""
+    kind = type(tensor)
+    if kind.__torch_dispatch__ is not torch.Tensor.__torch_dispatch__ and not kind.__module__.startswith("torch."):
+        return 0
+    size = torch.Tensor.numel(tensor)
+    return size if isinstance(size, int) else 0
+
+
+def count_records(inputs: Any, depth: int = 0) -> int:
+    """The tokens, pixels or rows of the first tensor among a model's inputs. Unlike samples, those measure work."""
+    if is_tensor(inputs):
+        if not (size := elements_of(inputs)) or not (dimensions := torch.Tensor.dim(inputs)):
+            return 0
+        if not torch.is_floating_point(inputs) or torch.Tensor.is_nested.__get__(inputs) or dimensions == 1:
+            return size
+        return size // int(torch.Tensor.size(inputs)[1 if dimensions > 3 else -1])
+    for each in itertools.islice(items_of(inputs), _WIDEST_INPUT if depth < _DEEPEST_INPUT else 0):
+        if records := count_records(each, depth + 1):
+            return records
+    return 0
