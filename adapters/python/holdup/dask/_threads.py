@@ -8,7 +8,6 @@ from __future__ import annotations
 
 import itertools
 import os
-import sys
 import threading
 from collections.abc import Hashable
 from dataclasses import dataclass
@@ -18,8 +17,11 @@ from holdup import NO_OP, Operator, Worker
 from holdup._stacks import Stack, is_own, stacks_of
 from holdup.dask._event_loop import NUMBERS_PER_WORKER, TASK_CHANNEL, EventLoop
 from holdup.dask._labels import Label
+from holdup.dask._names import operator_of
+from holdup.dask._sizes import input_bytes
 
 _RECORD_BYTES = 1024  # so that tasks on a few scalars all count as one record
+_MOST_PREFIXES = 4096
 
 
 @dataclass
@@ -30,16 +32,6 @@ class Thread:
     key: Hashable | None = None  # of the task that it runs
     op: Operator = NO_OP
     has_records: bool = False
-
-
-def _input_bytes(task: Any) -> int:
-    """Of its dependencies, and of the arrays and collections among its own arguments."""
-    size = sum(dependency.nbytes or 0 for dependency in list(task.dependencies))
-    for argument in getattr(task.run_spec, "args", ()):
-        value = argument.value if type(argument).__name__ == "DataNode" else argument
-        if type(value).__name__ in ("list", "bytes", "ndarray", "DataFrame", "Series"):
-            size += sys.modules["distributed.sizeof"].safe_sizeof(value)
-    return int(size)
 
 
 def _place_in_code(stack: Stack) -> str:
@@ -56,13 +48,14 @@ class Threads:
         self._free = list(range(NUMBERS_PER_WORKER - 1, 0, -1))
         self._finished: dict[Hashable, Thread] = {}  # by task, until the event loop hears of it
         self._handovers = itertools.count()
+        self._ops: dict[str, Operator] = {}  # by the tasks' prefix
 
     def begin_task(self, task: Any, label: Label) -> Thread | None:
         """On the task's thread, as is `end_task`."""
         thread = self._threads.get(threading.current_thread()) or self._open()
         if thread:
-            records = _input_bytes(task) // _RECORD_BYTES
-            thread.key, thread.op, thread.has_records = task.key, self._loop.op(task.prefix), records > 0
+            records = input_bytes(task) // _RECORD_BYTES
+            thread.key, thread.op, thread.has_records = task.key, self._op_of(task), records > 0
             self.unblock(thread)
             thread.worker.run(thread.op, records)
             thread.worker.task(*label)
@@ -106,6 +99,13 @@ class Threads:
             if stack:
                 self._loop.job.frame(thread.number, _place_in_code(stack))
                 self._loop.job._tell_stack(thread.number, stack, thread.thread.native_id)
+
+    def _op_of(self, task: Any) -> Operator:
+        if (op := self._ops.get(task.prefix)) is None:
+            if len(self._ops) >= _MOST_PREFIXES:
+                self._ops.clear()
+            op = self._ops[task.prefix] = self._loop.op(operator_of(task.prefix, task.run_spec))
+        return op
 
     def _open(self) -> Thread | None:
         for thread in list(self._threads.values()):

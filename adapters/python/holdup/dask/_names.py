@@ -1,0 +1,80 @@
+"""Names a task's operator, with none of the job's data.
+
+Dask makes a task's key from its function's name. For a callable object it uses `str`, which may show a password, and
+every task that wraps or fuses that one inherits the text. So a key's prefix is used only if it is a plain word, and no
+callable in the task could have written it. Otherwise the name is that of a class or a function.
+"""
+
+from __future__ import annotations
+
+import collections
+import functools
+import gc
+import inspect
+import itertools
+import re
+from collections.abc import Iterable, Iterator
+from types import FunctionType, GetSetDescriptorType, MethodType
+from typing import Any
+
+_PLAIN = re.compile(r"[^\W\d][\w-]*")
+_LIBRARIES = frozenset({"dask", "distributed", "toolz", "cytoolz", "numpy", "pandas"})
+_MOST_PARTS, _WIDEST = 2000, 200
+
+
+def operator_of(prefix: str, run_spec: object) -> str:
+    if (kind := type(run_spec).__name__) in ("Alias", "DataNode"):  # it has the key of a task that was replaced
+        return kind.lower()
+    callables = [part for part in _parts_of(run_spec) if callable(part) and not _is_wrapper(part)]
+    names = [name for each in callables if (name := _own_name(each))]
+    nameless = [type(each) for each in callables if not _own_name(each)]
+    if prefix in names:
+        return prefix
+    if authors := list(filter(_writes_its_own_text, nameless)):
+        return authors[0].__name__
+    return prefix if _PLAIN.fullmatch(prefix) else [*(each.__name__ for each in nameless), *names, "task"][0]
+
+
+def _parts_of(run_spec: object) -> Iterator[object]:
+    """Outermost first."""
+    queue = collections.deque([run_spec])
+    for _ in range(_MOST_PARTS):
+        if not queue:
+            return
+        yield (part := queue.popleft())
+        queue.extend(itertools.islice(_inside(part), _WIDEST))
+
+
+def _inside(part: Any) -> Iterable[object]:
+    kind = type(part)
+    if kind is tuple or kind is list:
+        return iter(part)
+    if kind is dict:
+        return list(itertools.islice(part.values(), _WIDEST))
+    if kind is MethodType:
+        return [part.__func__]
+    if kind is functools.partial:
+        return part.func, part.args, part.keywords
+    if kind.__module__ == "dask._task_spec":
+        return [getattr(part, name, None) for name in ("func", "args", "kwargs", "value")]
+    if _is_wrapper(part):
+        return gc.get_referents(part)
+    return ()
+
+
+def _is_wrapper(part: object) -> bool:
+    kind = type(part)
+    is_of_a_library = callable(part) and str(kind.__module__).partition(".")[0] in _LIBRARIES
+    return is_of_a_library or kind is MethodType or kind is functools.partial
+
+
+def _own_name(function: Any) -> str:
+    """Unlike `getattr`, this runs none of the job's code."""
+    name = inspect.getattr_static(function, "__name__", None)
+    if type(name) is GetSetDescriptorType:
+        name = function.__name__
+    return name if type(name) is str else ""
+
+
+def _writes_its_own_text(kind: type) -> bool:
+    return any(type(inspect.getattr_static(kind, method)) is FunctionType for method in ("__str__", "__repr__"))

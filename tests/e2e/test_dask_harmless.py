@@ -1,0 +1,35 @@
+"""A Dask program gives the same results with the adapter as without it, and keeps its data to itself."""
+
+import json
+from pathlib import Path
+
+import pytest
+from conda_forge import conda
+from local_cluster import Cluster
+from local_dask import FROM_CHECKOUT, START_S, Dask
+from slow_service import places_with
+
+pytestmark = pytest.mark.xdist_group("dask-harmless")
+
+
+@pytest.fixture(scope="module")
+def printed(shared_cluster: Cluster, tmp_path_factory: pytest.TempPathFactory) -> dict[str, str]:
+    directory, program = tmp_path_factory.mktemp("ordinary") / "dask", Path(__file__).with_name("dask_ordinary.py")
+    with Dask(conda("dask"), directory, shared_cluster.environment | FROM_CHECKOUT) as dask:
+        dask.start("plain", program)
+        dask.start("recorded", program, "holdup.dask")
+        for name, process in dask.processes.items():
+            assert process.wait(3 * START_S) == 0 and "not recording" not in dask.log(name), dask.log(name)
+    return {name: (directory / f"{name}.out").read_text() for name in dask.processes}
+
+
+def test_results_and_random_numbers_are_the_same(printed: dict[str, str]) -> None:
+    assert printed["recorded"] == printed["plain"] != ""
+
+
+def test_no_secret_is_in_a_report_an_export_a_metric_or_a_stored_file(shared_cluster: Cluster, printed: object) -> None:
+    shared_cluster.wait_for_report("dask", lambda report: any(op["op"] == "last" for op in report["operators"]))
+    assert places_with("swordfish", shared_cluster, "dask", shared_cluster.directory) == set()
+    assert b"swordfish" not in shared_cluster.peers[0].get("/metrics").body
+    events = map(json.loads, (shared_cluster.directory / "export.jsonl").read_text().splitlines())
+    assert {"Scorer", "Bare", "itemgetter", "len", "fail", "draw"} <= {event.get("op") for event in events}
