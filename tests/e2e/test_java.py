@@ -68,6 +68,12 @@ def test_no_misuse_harms_the_jvm() -> None:
     assert java(os.environ | nobody, PROGRAMS / "Misuse.java") == "refused\n"
 
 
+@pytest.mark.parametrize("setting", [{"HOLDUP_CREDENTIALS": "/absent"}, {"HOLDUP_CLUSTER": "host:port"}])
+def test_a_job_with_a_malformed_setting_runs_as_if_turned_off(setting: dict[str, str]) -> None:
+    example = ROOT / "examples/Pipeline.java", "pipeline", 1
+    assert java(os.environ | setting, *example) == java(os.environ | {"HOLDUP_DISABLE": "1"}, *example)
+
+
 def test_it_loads_no_library_when_turned_off() -> None:
     assert java(os.environ | {"HOLDUP_DISABLE": "1"}, "-Djava.io.tmpdir=/nonexistent", PROGRAMS / "Misuse.java") == ""
 

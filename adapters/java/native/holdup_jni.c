@@ -1,4 +1,5 @@
 /* The client library's part of holdup.Native, call for call. */
+#include <errno.h>
 #include <stdlib.h>
 #include <string.h>
 
@@ -50,7 +51,9 @@ NATIVE(jlong, open, jbyteArray name, jint workers, jbyteArray run, jbyteArray cl
                                   .ring_events = ring_events,
                                   .paced_from_ns = paced_from_ns,
                                   .quiet = quiet};
+  errno = 0;
   holdup_job* opened = holdup_open(&options);
+  if (opened == NULL && errno == EDESTADDRREQ) return holdup_Native_BAD_SETTINGS;
   if (opened != NULL && paced_from_ns == 0) watch_pauses(opened);
   return (jlong)opened;
 }

@@ -27,12 +27,14 @@ public final class Job implements AutoCloseable {
   private static final int FLUSH_MS = 2_000;
 
   final long pointer;
+  private final String badSettings;
   private final StampedLock gate = new StampedLock();
   private final Set<Handle> rings = ConcurrentHashMap.newKeySet();
   private volatile boolean open;
   private volatile Counters last = Counters.NONE;
 
-  private Job(long pointer) {
+  private Job(long pointer, String badSettings) {
+    this.badSettings = badSettings;
     this.pointer = pointer;
     open = pointer != 0;
   }
@@ -42,7 +44,8 @@ public final class Job implements AutoCloseable {
   }
 
   /**
-   * Returns at once, whether or not a cluster answers. `workers` are those of the whole job, numbered from 0.
+   * Returns at once, whether or not a cluster answers. `workers` are those of the whole job, numbered from 0. With
+   * malformed addresses or credentials the job records nothing, and {@link #problem} says why.
    *
    * @throws IllegalArgumentException if the name, the number or the options are invalid
    * @throws java.io.UncheckedIOException if the library cannot be unpacked
@@ -53,14 +56,15 @@ public final class Job implements AutoCloseable {
       return off();
     }
     Native.load();
-    return new Job(checked(Native.open(Native.bytes(name), workers, Native.bytes(options.run),
+    final long opened = Native.open(Native.bytes(name), workers, Native.bytes(options.run),
         Native.bytes(options.cluster), Native.bytes(options.credentials), options.bufferBytes, options.ringEvents,
-        options.pacedFromNs, options.quiet)));
+        options.pacedFromNs, options.quiet);
+    return opened == Native.BAD_SETTINGS ? new Job(0, error()) : new Job(checked(opened), "");
   }
 
   /** A job that records nothing, and needs no library. */
   public static Job off() {
-    return new Job(0);
+    return new Job(0, "");
   }
 
   /** False once it is closed, or if it is turned off. */
@@ -186,7 +190,7 @@ public final class Job implements AutoCloseable {
 
   /** Why events are not being acknowledged, in words. It is empty when they are. */
   public String problem() {
-    return ask(() -> Native.text(Native.problem(pointer)), "");
+    return ask(() -> Native.text(Native.problem(pointer)), badSettings);
   }
 
   /** Ends the workers that are still open, and waits up to `flushMs` for acknowledgements. */

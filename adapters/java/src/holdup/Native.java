@@ -16,6 +16,9 @@ final class Native {
   /** In place of a time: the library reads its clock. */
   static final long NOW = -Long.MAX_VALUE;
 
+  /** In place of a job: its cluster's addresses or its credentials cannot be used. */
+  static final long BAD_SETTINGS = -1;
+
   static final int RUN = 0;
   static final int ADD_RECORDS = 1;
   static final int TASK = 2;

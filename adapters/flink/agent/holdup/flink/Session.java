@@ -46,6 +46,9 @@ final class Session {
     if (session == null) {
       final Job job = Job.open(assignment.job, assignment.workers,
           new Options().run(assignment.run).cluster(Agent.cluster()).ringEvents(RING_EVENTS).quiet());
+      if (!job.isOpen() && !job.problem().isEmpty()) {
+        throw new IllegalArgumentException(job.problem());
+      }
       if (!job.isOpen()) {
         return null;
       }

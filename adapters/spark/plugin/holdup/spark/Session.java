@@ -30,6 +30,9 @@ final class Session {
     job = Job.open(settings.get("job"), Job.ELASTIC, new Options().run(settings.get("run")).ringEvents(RING_EVENTS)
         .cluster(variable("HOLDUP_CLUSTER", settings.get("cluster")))
         .credentials(variable("HOLDUP_CREDENTIALS", settings.get("credentials"))));
+    if (!job.isOpen() && !job.problem().isEmpty()) {
+      throw new IllegalArgumentException(job.problem());
+    }
   }
 
   static Map<String, String> settingsOf(SparkConf conf) {
