@@ -20,7 +20,7 @@ def watch_collections(job: Job) -> Callable[[], None]:
     call = job._c["holdup_runtime_paused"]
     phase = SimpleNamespace(from_param={"start": 1, "stop": 0}.get)
     call.restype, call.argtypes = None, [c_void_p, phase, SimpleNamespace(from_param=bool)]  # C ignores the last
-    callback = functools.partial(call, job._handle)
+    callback: Callable[..., object] = functools.partial(call, job._handle)
     job.runtime_paused(False)
     gc.callbacks.append(callback)
     return lambda: gc.callbacks.remove(callback) if callback in gc.callbacks else None

@@ -62,8 +62,8 @@ def stacks_of(threads: Iterable[threading.Thread]) -> list[Stack]:
     if not has_interpreter_lock():
         return [[] for _ in threads]
     frames: dict[Any, FrameType] = {}
-    walks = [walk(map(frames.get, [thread.ident])) for thread in threads]
-    stacks: list[Stack] = []
+    walks: list[Any] = [walk(map(frames.get, [thread.ident])) for thread in threads]
+    stacks: list[Any] = []
     was_collecting: list[bool] = []
     once = [()]
     reading = chain(

@@ -176,7 +176,7 @@ def inputs_with_code(_: int) -> Iterator[object]:
     methods = dict.fromkeys("__iter__ __len__ __getitem__ values".split(), note)
     inputs = [type(base.__name__, (base,), methods)() for base in (Mapping, dict, list, tuple, collections.UserDict)]
     inputs.append(type("Proxy", (), {"__class__": property(note)})())
-    for methods in {"numel": note}, {"__torch_function__": classmethod(note)}:  # type: ignore[assignment,arg-type]
+    for methods in {"numel": note}, {"__torch_function__": classmethod(note)}:  # type: ignore[assignment]
         inputs.append(torch.ones(2).as_subclass(type("Subclass", (torch.Tensor,), methods)))
     plain = torch.ones(2)
     for each in inputs:

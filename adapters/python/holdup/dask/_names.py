@@ -48,7 +48,7 @@ def _parts_of(run_spec: object) -> Iterator[object]:
 def _inside(part: Any) -> Iterable[object]:
     kind = type(part)
     if kind is tuple or kind is list:
-        return iter(part)
+        return list(part[:_WIDEST])
     if kind is dict:
         return list(itertools.islice(part.values(), _WIDEST))
     if kind is MethodType:
