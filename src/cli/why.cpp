@@ -51,7 +51,7 @@ Answer show_latest(const Options& options, const Json& job, const std::string& l
 }
 
 Answer answer_now(const Options& options, Cluster& cluster, const Json& job, Nanos now) {
-  const std::string early = options.final || options.range.given() ? "" : fetch_early_answer(cluster, job);
+  const std::string early = options.final ? "" : fetch_early_answer(cluster, job);
   if (!early.empty()) return show_latest(options, job, early, now);
   const bool current = is_current(job);
   if (!current) warn(options, [&](const Terminal& terminal) { return render_stale(terminal, job, now); });
@@ -69,15 +69,21 @@ Answer answer_now(const Options& options, Cluster& cluster, const Json& job, Nan
   return Answer::cannot_tell;
 }
 
+std::string render_unreported(const Terminal& terminal, const Json& job, Nanos now) {
+  if (!is_current(job) || !is_running(job) || job.at("last").is_null()) return render_stale(terminal, job, now);
+  return terminal.paragraph(
+      Style::warning,
+      fmt::format("Cannot tell: there is no report yet of the time after window {}, which closed {} ago.",
+                  job.at("last").dump(), format_duration(api::report_age(job.at("last"), now))));
+}
+
 // Shows the range's most telling report: the peak of its longest incident, or else one that is not complete.
 Answer answer_range(const Options& options, Cluster& cluster, const Json& job, Nanos now) {
   const std::string name = job.at("job");
   const api::Windows range = options.range.windows(now, job);
-  const bool unreported = !is_current(job) && (job.at("last").is_null() || job.at("last") < range.to);
-  const auto stale = [&](const Terminal& terminal) { return render_stale(terminal, job, now); };
-  if (job.at("last").is_null() || (job.at("last") < range.from && range.from <= window_at(now))) {
-    if (is_current(job)) return answer_now(options, cluster, job, now);
-    warn(options, stale);
+  const auto unreported = [&](const Terminal& terminal) { return render_unreported(terminal, job, now); };
+  if (job.at("last").is_null() || job.at("last") < range.from) {
+    warn(options, unreported);
     return Answer::cannot_tell;
   }
   const Json timeline = cluster.get_json(api::job_path(name, "timeline") + range_query(range) + "&buckets=1");
@@ -97,10 +103,12 @@ Answer answer_range(const Options& options, Cluster& cluster, const Json& job, N
   const Json& totals = buckets.front();
   const std::string line = fetch_report(cluster, name, totals.at("window"));
   const Json report = Json::parse(line);
-  // Reports that are overdue could hold anything, whereas a job that has ended has had its say.
-  const bool overdue = unreported && (job.value("overdue", false) || is_running(job));
-  if (overdue) warn(options, stale);
-  const bool in_part = overdue || !lacking.empty();
+  // Reports that are still to come could hold anything, whereas a job that has ended has had its say. A range with no
+  // end goes up to the latest report, if that is current.
+  const bool awaited = job.at("last") < range.to && (job.value("overdue", false) || is_running(job)) &&
+                       !(options.range.to.empty() && is_current(job));
+  if (awaited) warn(options, unreported);
+  const bool in_part = awaited || !lacking.empty();
 
   if (options.json) {
     print(line);
@@ -108,7 +116,7 @@ Answer answer_range(const Options& options, Cluster& cluster, const Json& job, N
     const Terminal terminal = in_part ? Terminal{} : Terminal::standard_output();
     Json listed = cluster.get_json(api::job_path(name, "incidents") + range_query(range) + "&limit=10");
     settle_incidents(listed.at("incidents"), job);
-    if (overdue) print("\nUntil then:\n");
+    if (awaited) print("\nUntil then:\n");
     print(render_verdict(terminal, report, "the most telling window") + details(options, terminal, report) + '\n');
     print(terminal.paragraph(
         Style::plain,

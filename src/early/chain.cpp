@@ -146,7 +146,7 @@ wire::Task<bool> Chain::extend(cluster::Ref<cluster::Manifest> manifest) {
   through_ = window;
   report_ = std::move(result->report);
   drafts_[window] = manifest;
-  if (window >= latest_.window) {
+  if (window >= latest_.window && !result->answer.empty()) {
     latest_ = {window, std::move(result->answer)};
     stands_until_ = context_.loop.now() + kStandsFor;
   }

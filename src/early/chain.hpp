@@ -31,7 +31,7 @@ class Chain {
   wire::Task<> advance();
   // Call it as reports come. While they are older than the latest result, that stands too.
   void note_reports();
-  // The latest result, for as long as it stands for the present.
+  // The latest result that may be shown, for as long as it stands for the present.
   Glimpse::Reply latest(WindowId after) const;
   // Whether it has nothing that a new chain would lack.
   bool is_spent() const;

@@ -25,7 +25,7 @@ struct Glimpse : wire::PeerRequest<101> {
 
   struct Reply {
     WindowId window = 0;  // 0 if there is none
-    std::string answer;   // empty if the result may not be shown
+    std::string answer;
     MSGPACK_DEFINE(window, answer)
   };
 };

@@ -48,6 +48,17 @@ def test_reports_that_come_late_but_steadily_are_not_overdue(cluster: Cluster) -
     assert float(re.findall(r"\(([\d.]+) s ago", why_once(cluster, lambda why: why.returncode == 0).stdout)[0]) > 3
 
 
+def test_a_range_is_not_all_clear_until_all_of_it_is_reported(cluster: Cluster) -> None:
+    cluster.start("synth", "--job", "j", *SMALL_JOB, "--delay", "4s")
+    why_once(cluster, lambda why: why.returncode == 0)
+    last = cluster.reports("j")[-1]["window"]
+    for first in last + 3, last:
+        why = cluster.run("why", "--from", first, "--to", last + 30)
+        assert why.returncode == 3 and "no report yet" in why.stdout
+    assert cluster.run("why", "--from", last, "--to", last).returncode == 0
+    assert cluster.run("why", "--from", last).returncode == 0
+
+
 def test_the_page_shows_only_the_second_that_was_asked_for(cluster: Cluster, page: webdriver.Chrome) -> None:
     def life(worker: int) -> list[object]:
         return ["synth", "--job", "j", *SMALL_JOB, "--fault", f"straggler:worker={worker},factor=4,at=5s"]

@@ -119,6 +119,14 @@ TEST_F(Early, AnAnswerDoesNotGiveWayToAnOlderReport) {
   EXPECT_THAT(said_until(13), ElementsAre("slow_worker 2"));
 }
 
+TEST_F(Early, NorDoesItWhenTheNextResultMayNotBeShown) {
+  fates[5].late_from = 0.5;
+  fates[2] = {.slow_from = 9, .late_from = 12};
+  launch();
+  at(12.8);
+  EXPECT_THAT(said_until(16), ElementsAre("slow_worker 2"));
+}
+
 TEST_F(Early, AWorkerThatHasOnlyLostTheClusterIsNotCalledSilent) {
   launch();
   at(4.5);
