@@ -40,7 +40,7 @@ void check_window(const analysis::WindowSpec& spec, const analysis::WindowSpec* 
   };
   if (spec.shed < 0 || spec.shed > kSlicesPerWindow || std::ranges::any_of(spec.shed_workers, is_stray) ||
       spec.workers > kMaxWorkers || spec.job.size() > kMaxNameBytes || spec.version.size() > kMaxVersionBytes ||
-      spec.earliest < 0 || spec.earliest > spec.window ||
+      spec.unanalysed > analysis::Unanalysed::overload || spec.earliest < 0 || spec.earliest > spec.window ||
       spec.window >= window_at(std::numeric_limits<Nanos>::max() / 2)) {
     throw Error("a window's description is out of range");
   }

@@ -33,6 +33,16 @@ Nanos time_in(const json& value, Nanos least = kEarliestTime) {
   return time;
 }
 
+// A number that does not fit its field would wrap around, so each must read back as it was written.
+analysis::WindowSpec window_in(const json& note) {
+  auto spec = note.get<analysis::WindowSpec>();
+  const json read_back = spec;
+  for (const auto& [field, value] : read_back.items()) {
+    if (note.value(field, value) != value) throw Error(fmt::format("a window's {:?} is out of range", field));
+  }
+  return spec;
+}
+
 void apply_begin(WorkerId worker, const segment::Names& names, const json& begin, Trace& trace) {
   const auto activity = begin.at("activity").get<segment::Activity>();
   if (activity > segment::Activity::lost) throw Error("the export's note has an unknown activity");
@@ -100,7 +110,7 @@ void apply_note(WorkerId worker, const segment::Names& names, std::string_view t
     return trace.begin_export(note.at("previous"));
   }
   if (!trace.is_export()) throw Error("the export's first line is missing");
-  if (note.contains("window")) return trace.add_window(note["window"]);
+  if (note.contains("window")) return trace.add_window(window_in(note["window"]));
   if (note.contains("begin")) return apply_begin(worker, names, note["begin"], trace);
   if (note.contains("incarnation")) return trace.select({worker, note["incarnation"]});
   if (note.contains("cease")) return trace.add({time_in(note["cease"]), worker, kCease});

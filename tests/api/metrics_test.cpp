@@ -1,4 +1,6 @@
 // Nothing in /metrics may page for what is over.
+#include <sstream>
+
 #include "api/fixture.hpp"
 
 namespace holdup::api {
@@ -25,6 +27,33 @@ TEST(Metrics, ANewRunDoesNotInheritAnEndedSpellOfHarm) {
 
 TEST(Metrics, ASpellThatANewRunWillContinueDoesNotEndBeforeItsFirstReport) {
   EXPECT_THAT(metrics_after_harm(2, 27, 34), testing::HasSubstr("harmed_seconds{job_name=\"j\"} 70\n"));
+}
+
+// docs/alerts.md gives this number.
+TEST(Metrics, AJobHasAtMost71Series) {
+  TestPeer peer;
+  Json more{{"health", {{"throughput", 0.5}, {"latency", 2}, {"since_output_ms", 10}}}};
+  for (int op = 0; op < 32; ++op) {
+    more["operators"].push_back(
+        {{"op", std::to_string(op)}, {"share", 0.01}, {"busy", 0.1}, {"records", 5}, {"ns_per_record", 9}});
+  }
+  for (const int worker : {0, 1}) {
+    const Json verdict{{"kind", "slow_worker"},   {"worker", worker},  {"incident", std::to_string(worker)},
+                       {"standing", worker == 0}, {"confirmed", true}, {"cause", "paused"},
+                       {"lost_ms", 500}};
+    peer.backend.reports().append(std::vector<store::Published>{
+        {"j", kStart + worker, worker * kStart,
+         store::Published::compress(make_judged(kStart + worker, verdict.dump(), "slower", more))}});
+  }
+  peer.backend.change([](peer::Status& status) {
+    status.time = window_start(kStart + 2);
+    status.jobs = {{.job = "j", .running = true, .published = kStart + 1}};
+  });
+  peer.get(job_path("j", "incidents"));  // waits for the index
+  std::istringstream metrics(peer.get("/metrics"));
+  int series = 0;
+  for (std::string line; std::getline(metrics, line);) series += line.find("job_name=") != line.npos ? 1 : 0;
+  EXPECT_EQ(series, 71);
 }
 
 TEST(Metrics, APeerThatIsNotReadyGivesNoReportsAge) {

@@ -179,6 +179,19 @@ TEST(Bundle, ItsJsonLinesAreRefusedIfCutAtTheEndOfALine) {
   }
 }
 
+TEST(Bundle, ItsJsonLinesAreRefusedIfAWindowIsUnanalysedForNoKnownReason) {
+  const std::string bundle = bundle_from(troubled_job(), 0);
+  Input input = input_of(bundle);
+  BundleReader reader(input);
+  std::string text;
+  write_jsonl(reader, append_to(text));
+  const std::string field = R"("unanalysed":)";
+  for (const char* reason : {"5", "-1", "256"}) {
+    const std::string edited = std::string(text).replace(text.find(field) + field.size(), 1, reason);
+    EXPECT_THAT([&] { reports_of(edited); }, ThrowsMessage<Error>(HasSubstr("out of range"))) << reason;
+  }
+}
+
 // Two windows, in each of which every worker records what `fill` adds.
 Windows job_of(std::uint32_t workers, const std::string& name,
                const std::function<void(segment::Cutter&, Nanos)>& fill) {
