@@ -57,9 +57,12 @@ class Blocks {
   Spread workers(const std::string& op) const {
     return spread(op, [](const OperatorTotals& own, const Block&) { return own.workers > 0 ? own.workers : NAN; });
   }
+  // Reports round it down to whole nanoseconds, so the busy time supplies the fraction.
   Spread ns_per_record(const std::string& op) const {
     return spread(op, [](const OperatorTotals& own, const Block&) {
-      return own.records > 0 ? own.record_ns / own.records : NAN;
+      if (own.records == 0) return double{NAN};
+      const double whole = own.record_ns / own.records;
+      return std::clamp(own.busy * kSecond / own.records, whole, whole + 1);
     });
   }
   // Where an operator counts no records, the whole job's events stand for how much has been done.
@@ -115,6 +118,10 @@ struct OperatorFigures {
   double weight;  // 1 if it would just matter, were all of its time a change
 };
 
+std::string format_cost(double ns) {
+  return ns < 10 ? fmt::format("{:.2g} ns", ns) : format_duration(std::llround(ns));
+}
+
 struct Difference {
   std::string op, what, text;
   double factor = 0, weight = 0;
@@ -146,8 +153,7 @@ void add_differences(const std::string& op, const OperatorFigures& was, const Op
       [&](double before, double after) {
         return fmt::format(
             " takes {} the time {}.", of_what_it_was(after / before),
-            counts ? fmt::format("for each record: {}, where it took {}", format_duration(std::llround(after)),
-                                 format_duration(std::llround(before)))
+            counts ? fmt::format("for each record: {}, where it took {}", format_cost(after), format_cost(before))
                    : "for the same number of the job's events");
       });
   add("workers", &OperatorFigures::workers, false, [](double before, double after) {

@@ -17,7 +17,7 @@ Costs = Callable[[float], dict[str, float]]  # each operator's milliseconds for 
 USUAL = {"parse": 4.0, "score": 8.0, "log": 0.1}
 
 
-def write_trace(path: Path, costs: Costs, seconds: int = 10, workers: int = 2) -> Path:
+def write_trace(path: Path, costs: Costs, seconds: int = 10, workers: int = 2, records: int = 100) -> Path:
     """Each worker takes a batch every 50 ms. Costs swing by a fifth."""
     chance, start = random.Random(path.name), 1_800_000_000 * 10**9
     lines: list[Json] = []
@@ -25,7 +25,7 @@ def write_trace(path: Path, costs: Costs, seconds: int = 10, workers: int = 2) -
         for batch in range(20 * seconds):
             now = start + batch * 50 * 10**6
             for op, cost in costs(batch / 20).items():
-                lines.append({"t": now, "worker": worker, "ev": "run", "op": op, "records": 100})
+                lines.append({"t": now, "worker": worker, "ev": "run", "op": op, "records": records})
                 now += int(cost * chance.uniform(0.8, 1.2) * 10**6)
             lines += [{"t": now, "worker": worker, "ev": ev} for ev in ("output", "wait")]
         lines.append({"t": now, "worker": worker, "ev": "end"})
@@ -50,6 +50,16 @@ def test_only_a_lasting_change_that_matters_counts(tmp_path: Path, costs: Costs,
     assert [(change["op"], change["what"]) for change in comparison["changes"]] == changes
     said = subprocess.check_output([BINARY, "compare", *sides], text=True)
     assert said.startswith("What changed most" if changes else "Nothing that matters has changed")
+
+
+@pytest.mark.parametrize("before_ns, after_ns", [(1.9, 2.1), (0.95, 1.05), (1.1, 1.8), (0.2, 0.6)])
+def test_records_of_a_few_nanoseconds_are_compared_truly(tmp_path: Path, before_ns: float, after_ns: float) -> None:
+    def side(name: str, record_ns: float) -> Path:
+        return write_trace(tmp_path / name, lambda _: {"scan": 10 * record_ns}, records=10**7)
+
+    command: list[str | Path] = [BINARY, "compare", side("a.jsonl", before_ns), side("b.jsonl", after_ns), "--json"]
+    factors = [change["factor"] for change in json.loads(subprocess.check_output(command))["changes"]]
+    assert factors == ([pytest.approx(after_ns / before_ns, rel=0.1)] if after_ns > 1.25 * before_ns else [])
 
 
 def test_a_deploy_is_marked_compared_and_replayed(cluster: Cluster, tmp_path: Path, page: webdriver.Chrome) -> None:

@@ -23,11 +23,11 @@ final class StageNames {
 
   /** `query` is null for a stage that is not of SQL. */
   Stage describe(StageInfo stage, Query query) throws ReflectiveOperationException {
-    final String site = query == null || query.callSite == null ? stage.name() : query.callSite;
+    final String site = steady(query == null || query.callSite == null ? stage.name() : query.callSite);
     final Set<String> operations = new HashSet<>();
     final List<RDDInfo> rdds = Scala.seq(stage, "rddInfos", RDDInfo.class);
     for (RDDInfo rdd : rdds) {
-      operations.add((rdd.scope().isDefined() ? rdd.scope().get().name() : "") + rdd.callSite());
+      operations.add((rdd.scope().isDefined() ? rdd.scope().get().name() : "") + steady(rdd.callSite()));
     }
     final List<Object> shape =
         List.of(site, operations.hashCode(), stage.shuffleDepId().isDefined(), query == null ? 0 : query.plan);
@@ -40,5 +40,10 @@ final class StageNames {
       return new Stage(count == 1 ? name : name + " #" + count,
           rdds.stream().anyMatch(rdd -> "PythonRDD".equals(rdd.name())));
     });
+  }
+
+  /** PySpark calls by reflection, whose frame has one name for the first 15 calls and another after them. */
+  private static String steady(String site) {
+    return site.replace(" at NativeMethodAccessorImpl.java:0", " at <unknown>:0");
   }
 }
