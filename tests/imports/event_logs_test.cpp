@@ -66,6 +66,55 @@ TEST(EventLogs, OnlyAnExecutorThatWasNotLetGoIsLost) {
   EXPECT_THAT(named_in(import_bytes(job.end())), ElementsAre("silent_worker 2 host-2"));
 }
 
+TEST(EventLogs, AnExecutorThatLeavesAfterTheLastWorkHasHeldNothingUp) {
+  SparkJob job;
+  job.run(1, 6).rest(2000).remove(2, "The machine is going away").rest(1000);
+  const Imported shut_down = import_bytes(SparkJob(job).end());
+  EXPECT_THAT(named_in(shut_down), IsEmpty());
+  EXPECT_THAT(reports_from(shut_down), testing::Each(HasSubstr(R"("complete":true)")));
+  job.run(1, 6, [](Task& task) { task.executor %= 2; });
+  EXPECT_THAT(named_in(import_bytes(job.end())), ElementsAre("silent_worker 2 host-2"));
+}
+
+TEST(EventLogs, TasksThatTheLogLacksAreCounted) {
+  std::string log = SparkJob().run(2, 6).end();
+  EXPECT_THAT(import_bytes(log).summary.warnings, IsEmpty());
+  const auto line_of = [&](int task) { return log.rfind('\n', log.find(fmt::format(R"("Task ID":{},)", task))); };
+  log.erase(line_of(2), line_of(5) - line_of(2));
+  EXPECT_THAT(import_bytes(log).summary.warnings, ElementsAre(HasSubstr("The log lacks 3 tasks")));
+}
+
+TEST(EventLogs, ARollingFileThatIsCutShortIsNamed) {
+  const std::string log = SparkJob().run(2, 6).end();
+  const std::size_t rolled = log.find('\n', log.find("JobEnd")) + 1;
+  const auto warnings = [&](std::size_t kept) {
+    return import_named({{"events_1_a", log.substr(0, kept)}, {"events_2_a", log.substr(rolled)}}).summary.warnings;
+  };
+  EXPECT_THAT(warnings(rolled - 1), IsEmpty());
+  EXPECT_THAT(warnings(rolled - 9), ElementsAre(HasSubstr("events_1_a is cut short")));
+}
+
+TEST(EventLogs, TwoApplicationsAreNotMerged) {
+  const std::string first = SparkJob().run(2, 6).end();
+  const std::string second = std::string(first).replace(first.find("app-1"), 5, "app-2");
+  const std::map<std::string, std::string> files{{"events_1_app-1", first}, {"events_1_app-2", second}};
+  EXPECT_THAT([&] { import_named(files); }, testing::ThrowsMessage<Error>(HasSubstr("several applications")));
+  for (const std::string& joined : {first + second, first + first})
+    EXPECT_THAT([&] { import_bytes(joined); }, testing::ThrowsMessage<Error>(HasSubstr("several logs")));
+}
+
+TEST(EventLogs, AStageKeepsItsNameWhenTheJvmChangesItsWayOfReflection) {
+  std::string log = SparkJob().run(2, 12, [](Task& task) { task.length *= task.partition == 9 ? 10 : 1; }).end();
+  const std::string_view site = R"("sum at /a/etl.py:3")";
+  for (const char* frame : {"NativeMethodAccessorImpl.java:0", "<unknown>:0"}) {
+    log.replace(log.find(site), site.size(),
+                fmt::format(R"("count at {0}","RDD Info":[{{"Callsite":"count at {0}"}}])", frame));
+  }
+  const Texts reports = reports_from(import_bytes(log));
+  EXPECT_THAT(reports, testing::Each(HasSubstr(R"("stage count at <unknown>:0")")));
+  EXPECT_THAT(reports, testing::Each(testing::Not(HasSubstr(" #2"))));
+}
+
 TEST(EventLogs, IdleDaysGetNoReports) {
   const Texts reports = reports_from(import_bytes(SparkJob().run(2, 12).rest(3 * 86'400'000).run(2, 12).end()));
   EXPECT_EQ(reports.size(), 5);

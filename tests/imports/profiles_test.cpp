@@ -44,6 +44,31 @@ TEST(Profiles, ASlowGpuIsNamedAndNotThePartnerThatItMakesLate) {
   EXPECT_THAT(named_in(import_named(in_subgroups(GpuJob(4), -1).files())), IsEmpty());
 }
 
+TEST(Profiles, TheKernelsOfRcclAreCollectivesHoweverTheyAreSpelt) {
+  std::map<std::string, std::string> files = in_subgroups(GpuJob(4), 3).files();
+  for (auto& [name, text] : files) {
+    const std::string_view kernel = "ncclDevKernel_AllReduce_Sum";
+    for (std::size_t at = 0; (at = text.find(kernel)) != text.npos;)
+      text.replace(at, kernel.size(), "rccl_main_kernel");
+  }
+  EXPECT_THAT(named_in(import_named(files)), ElementsAre("slow_worker 3 forward"));
+}
+
+TEST(Profiles, AJobOfOneGpuIsNotAskedForItsOtherRanks) {
+  const auto alone = [](std::int64_t loading) {
+    GpuJob job(1);
+    for (int step = 0; step < 3; ++step, job.end_step()) {
+      job.load(0, loading);
+      job.forward(0, 75'000);
+    }
+    return import_named(job.files());
+  };
+  EXPECT_THAT(alone(1000).summary.all_clear, testing::Not(HasSubstr("all ranks")));
+  EXPECT_THAT(named_in(alone(25'000)), ElementsAre("slow_operator data loader"));
+  const std::string one_of_four = in_subgroups(GpuJob(4), 3).files().at("0.json");
+  EXPECT_THAT(import_bytes(one_of_four).summary.all_clear, HasSubstr("all ranks"));
+}
+
 TEST(Profiles, TheReportsNameTheRankOnClocksThatAreHoursApart) {
   GpuJob job(4);
   job.skew_clock(0, 7'200'000'000);

@@ -69,10 +69,10 @@ class SparkJob {
 
   void add_task(const Task& task, std::int64_t launch) {
     add("TaskEnd",
-        fmt::format(R"("Stage ID":{},"Task End Reason":{{"Reason":"{}"}},"Task Info":{{"Index":{},)"
+        fmt::format(R"("Stage ID":{},"Task End Reason":{{"Reason":"{}"}},"Task Info":{{"Task ID":{},"Index":{},)"
                     R"("Executor ID":"{}","Launch Time":{},"Finish Time":{}}},"Task Metrics":{{"JVM GC Time":{},)"
                     R"("Shuffle Read Metrics":{{"Total Records Read":{},"Fetch Wait Time":{}}}}})",
-                    task.stage, task.reason, task.partition, task.executor, launch, launch + task.length,
+                    task.stage, task.reason, tasks_++, task.partition, task.executor, launch, launch + task.length,
                     task.collecting, task.records, task.fetching));
   }
 
@@ -82,7 +82,7 @@ class SparkJob {
 
   std::string log_;
   std::int64_t now_ = 1'800'000'000'000;
-  int stage_ = 0;
+  int stage_ = 0, tasks_ = 0;
 };
 
 }  // namespace holdup::imports

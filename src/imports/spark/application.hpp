@@ -55,7 +55,7 @@ struct Application {
   std::vector<Stage> stages;
   std::deque<Task> tasks;         // in order of launch
   std::vector<Request> requests;  // in order of start
-  std::size_t failed_jobs = 0, unreadable_lines = 0;
+  std::size_t failed_jobs = 0, unreadable_lines = 0, lacking_tasks = 0;
   std::string failure;  // of the last job that failed
 };
 

@@ -18,6 +18,7 @@ struct Attempt {
   std::string path;
   Application app;
   std::vector<std::string> warnings;
+  bool tells_of_gaps = false;  // a warning says which part of the log is lacking
 };
 
 // A rolling log's files are events_1_APP, events_2_APP and so on. 0 for any other name.
@@ -28,6 +29,16 @@ int part_number(const std::filesystem::path& path) {
   if (name.starts_with(kPrefix) && name.find('_', kPrefix.size()) != name.npos)
     std::from_chars(name.data() + kPrefix.size(), name.data() + name.size(), number);
   return number;
+}
+
+// What the user would call the log that a file belongs to.
+std::string log_of(const std::filesystem::path& file) {
+  if (part_number(file) == 0) return file;
+  const std::string name = file.filename();
+  const std::size_t from = name.find('_', name.find('_') + 1) + 1;
+  const std::string app = name.substr(from, name.find('.', from) - from);
+  const std::filesystem::path folder = file.parent_path();
+  return folder.filename() == "eventlog_v2_" + app ? folder : folder / ("events_*_" + app);
 }
 
 Attempt read_attempt(const std::string& path, const std::map<int, const File*>& parts) {
@@ -45,9 +56,11 @@ Attempt read_attempt(const std::string& path, const std::map<int, const File*>& 
     expected = std::int64_t{number} + 1;
     traces::Input input = file->open();
     Decompressor bytes(input);
-    reader.read(bytes);
+    if (!reader.read(bytes) && number != parts.rbegin()->first)
+      attempt.warnings.push_back(fmt::format("The rolling log's file {} is cut short.", file->path));
   }
   attempt.app = reader.finish();
+  attempt.tells_of_gaps = !attempt.warnings.empty();
   return attempt;
 }
 
@@ -66,6 +79,10 @@ Imported import_attempt(Attempt attempt) {
         "The log is cut short: the application still runs or was killed, or the file is truncated.");
   if (app->unreadable_lines > 0)
     summary.warnings.push_back(fmt::format("Left out as malformed JSON: {}.", counted(app->unreadable_lines, "line")));
+  if (app->lacking_tasks > 0 && !attempt.tells_of_gaps) {
+    summary.warnings.push_back(fmt::format("The log lacks {}, or their ends, so the summary does not count them.",
+                                           counted(app->lacking_tasks, "task")));
+  }
   return {std::move(summary), [app] { return trace_of(*app); }};
 }
 
@@ -74,8 +91,7 @@ Imported import_attempt(Attempt attempt) {
 Imported import_logs(const std::string& place, const std::vector<File>& files) {
   std::map<std::string, std::map<int, const File*>> logs;
   for (const File& file : files) {
-    const int number = part_number(file.path);
-    logs[number == 0 ? file.path : std::filesystem::path(file.path).parent_path().string()][number] = &file;
+    logs[log_of(file.path)][part_number(file.path)] = &file;
   }
   std::optional<Attempt> latest;
   std::map<Nanos, std::string> paths;  // copies of an attempt have one start
@@ -83,8 +99,9 @@ Imported import_logs(const std::string& place, const std::vector<File>& files) {
     Attempt attempt = read_attempt(path, parts);
     const Application& app = attempt.app;
     if (latest && latest->app.id != app.id) {
-      throw Error(fmt::format("{} holds the logs of several applications; name one, such as {} or {}", place,
-                              latest->path, logs.rbegin()->first));
+      throw Error(fmt::format(
+          "{} holds the logs of several applications; name one, such as {} or {}, or give it a folder of its own",
+          place, latest->path, logs.rbegin()->first));
     }
     paths[app.start] = path;
     const auto order = [](const Application& a) { return std::tuple(!a.tasks.empty(), a.start, a.end); };

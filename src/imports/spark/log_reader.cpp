@@ -3,6 +3,7 @@
 #include <charconv>
 #include <ranges>
 
+#include "base/error.hpp"
 #include "segment/names.hpp"
 #include "traces/trace.hpp"
 
@@ -12,6 +13,8 @@ namespace {
 // Only a query's plan makes a line so long, and nothing is needed of that.
 constexpr std::size_t kMaxEventBytes = 32 * kMiB;
 constexpr std::int64_t kMaxSize = std::int64_t{1} << 50U;
+// Spark may log the failure of a job before the loss of the executor that caused it.
+constexpr Nanos kToldWithin = kSecond;
 
 bool is_on_purpose(std::string reason) {
   std::ranges::transform(reason, reason.begin(), [](unsigned char byte) { return std::tolower(byte); });
@@ -34,9 +37,17 @@ Task::Outcome outcome_of(std::string_view reason) {
   return reason == "ExecutorLostFailure" || reason == "FetchFailed" ? lost : failed;
 }
 
+// An executor that leaves after the application's last work has cost it nothing, whatever reason is given.
+void excuse_late_removals(Application& app) {
+  Nanos worked_until = 0;
+  for (const Task& task : app.tasks) worked_until = std::max(worked_until, task.finish);
+  for (const Request& request : app.requests) worked_until = std::max(worked_until, request.end);
+  for (Executor& executor : app.executors) executor.is_lost &= executor.removed <= worked_until + kToldWithin;
+}
+
 }  // namespace
 
-void LogReader::read(Decompressor& bytes) {
+bool LogReader::read(Decompressor& bytes) {
   std::string line;
   for (std::string_view block; !(block = bytes.next()).empty();) {
     for (std::size_t end = 0; end != block.npos; block.remove_prefix(end + 1)) {
@@ -47,7 +58,9 @@ void LogReader::read(Decompressor& bytes) {
       line.clear();
     }
   }
-  take_line(line);
+  const bool ends_whole = take_line(line);
+  if (starts_ > 1) throw Error(bytes.name() + " holds several logs that are joined end to end; give one of them");
+  return ends_whole;
 }
 
 Application LogReader::finish() {
@@ -65,6 +78,8 @@ Application LogReader::finish() {
     return std::tie(task.launch, task.stage, task.partition, task.executor, task.finish);
   });
   std::ranges::stable_sort(app_.requests, {}, &Request::start);
+  app_.lacking_tasks = std::max<std::int64_t>(0, last_task_ - first_task_ + 1 - std::ssize(app_.tasks));
+  excuse_late_removals(app_);
   return std::move(app_);
 }
 
@@ -96,6 +111,7 @@ void LogReader::read_settings(const JsonValue& event) {
 }
 
 void LogReader::start_application(const JsonValue& event) {
+  ++starts_;
   app_.name = first_line(event["App Name"].text());
   app_.id = first_line(event["App ID"].text());
   app_.attempt = first_line(event["App Attempt ID"].text());
@@ -198,6 +214,10 @@ std::uint32_t LogReader::stage_of(const JsonValue& owner) {
 
 Task LogReader::task_of(const JsonValue& event) {
   const JsonValue info = event["Task Info"];
+  if (const std::int64_t id = info["Task ID"].id(); id >= 0) {
+    first_task_ = std::min(first_task_, id);
+    last_task_ = std::max(last_task_, id);
+  }
   const int partition = info["Partition ID"].id();  // since Spark 3.3
   return {.launch = time_of(info["Launch Time"]),
           .stage = stage_of(event),

@@ -11,8 +11,8 @@ namespace holdup::imports::spark {
 
 class LogReader {
  public:
-  // Call it for each file of a rolling log, in order.
-  void read(Decompressor& bytes);
+  // Call it for each file of a rolling log, in order. False if the file ends in the middle of an event.
+  bool read(Decompressor& bytes);
   Application finish();
 
  private:
@@ -46,7 +46,8 @@ class LogReader {
   simdjson::dom::parser parser_;
   Application app_;
   StageNames stage_names_;
-  int task_cpus_ = 1;
+  int task_cpus_ = 1, starts_ = 0;
+  std::int64_t first_task_ = INT32_MAX, last_task_ = 0;  // Spark numbers its tasks without gaps
   std::map<std::string, std::uint32_t> executors_;
   std::map<std::pair<int, int>, std::uint32_t> stages_;
   std::map<std::int64_t, Task> running_;

@@ -5,6 +5,16 @@
 #include "base/limits.hpp"
 
 namespace holdup::imports::spark {
+namespace {
+
+// PySpark's calls reach the JVM by reflection, whose frame has one name for the first 15 calls and another after them.
+std::string steady_site(std::string_view site) {
+  constexpr std::string_view kFirstCalls = " at NativeMethodAccessorImpl.java:0";
+  if (!site.ends_with(kFirstCalls)) return std::string(site);
+  return fmt::format("{} at <unknown>:0", site.substr(0, site.size() - kFirstCalls.size()));
+}
+
+}  // namespace
 
 std::string call_site(std::string_view text) {
   constexpr std::string_view kAt = " at ";
@@ -12,7 +22,7 @@ std::string call_site(std::string_view text) {
   if (at == text.npos || text[line] != ':' || text.find('\n') != text.npos || text.size() > kMaxNameBytes / 2)
     return "";
   const std::string_view file = text.substr(at + kAt.size());
-  return fmt::format("{}{}{}", text.substr(0, at), kAt, file.substr(file.rfind('/') + 1));
+  return steady_site(fmt::format("{}{}{}", text.substr(0, at), kAt, file.substr(file.rfind('/') + 1)));
 }
 
 void StageNames::name(Stage& stage, const JsonValue& info, const std::string& query_site) {
@@ -23,7 +33,7 @@ void StageNames::name(Stage& stage, const JsonValue& info, const std::string& qu
     // A scope is JSON in a string, with a fresh id before its name.
     const std::string_view scope = rdd["Scope"].text();
     const std::hash<std::string_view> hash;
-    shape += hash(scope.substr(scope.find(',') + 1)) + hash(rdd["Callsite"].text());
+    shape += hash(scope.substr(scope.find(',') + 1)) + hash(steady_site(rdd["Callsite"].text()));
   }
   std::vector<std::size_t>& shapes = shapes_[stage.site];
   const std::size_t index = std::ranges::find(shapes, shape) - shapes.begin();

@@ -157,7 +157,7 @@ class KinetoReader {
     const std::int64_t launch = arguments["correlation"].amount(INT64_MAX);
     const std::string_view function = name.substr(0, name.find('('));
     const auto has = [&](std::string_view part) { return function.find(part) != function.npos; };
-    if (!(has("nccl") || has("rccl") || has("msccl")) || !has("Kernel"))
+    if (!(has("nccl") || has("rccl") || has("msccl")) || !(has("Kernel") || has("kernel")))
       return activities_.kernels.push_back({span, launch});
     const std::string_view told = arguments["Collective name"].text(), group = arguments["Process Group Name"].text();
     Call call = call_named(told.empty() ? function : told, span);

@@ -13,8 +13,8 @@ namespace holdup::imports::torch {
 namespace {
 
 constexpr std::size_t kPhases = std::size(kPhaseNames), kLoader = static_cast<std::size_t>(Phase::loader);
-// The parts of the job's time from which a rank's extra work, and what all ranks wait for, are worth telling.
-constexpr double kLateShare = 0.1, kCommonShare = 0.3;
+// The parts of the job's time from which a rank's extra work, the loader and communication are worth telling.
+constexpr double kLateShare = 0.1, kLoaderShare = 0.2, kCommonShare = 0.3;
 
 struct RankTotals {
   const Profile* profile = nullptr;
@@ -49,9 +49,10 @@ class RankSummary {
                                  has_steps() ? counted(steps_, "step") + " of " : "", a_step(length_));
     if (cycles.size() > 1) summary_.title += fmt::format(", in {} cycles that are joined end to end", cycles.size());
     const bool have_met = std::ranges::any_of(ranks_, [](const RankTotals& rank) { return rank.meetings > 0; });
-    summary_.all_clear = have_met ? "No rank holds the others up."
-                                  : "There is no telling who holds the job up, as no two ranks here communicate. "
-                                    "Give the folder that has the traces of all ranks.";
+    summary_.all_clear = have_met     ? "No rank holds the others up."
+                         : is_alone() ? "This is the job's only rank, so it waits for no other."
+                                      : "There is no telling who holds the job up, as no two ranks here communicate. "
+                                        "Give the folder that has the traces of all ranks.";
     for (const RankTotals& rank : ranks_) {
       if (have_met) judge(rank);
     }
@@ -108,6 +109,9 @@ class RankSummary {
     std::ranges::transform(ranks_, values.begin(), measure);
     return lower_median(std::move(values));
   }
+  bool is_alone() const {
+    return ranks_.size() == 1 && ranks_[0].profile->world_size <= 1 && ranks_[0].profile->calls.empty();
+  }
   bool has_steps() const { return ranks_[0].profile->steps[0].number != kUnknown; }
   std::string a_step(Nanos total) const { return format_duration(total / steps_); }
   std::string_view each_step() const { return has_steps() ? " a step" : ""; }
@@ -152,7 +156,7 @@ class RankSummary {
   }
 
   void judge_all() {
-    if (const Nanos loading = usual_.phases[kLoader]; part_of(loading, length_) >= kCommonShare) {
+    if (const Nanos loading = usual_.phases[kLoader]; part_of(loading, length_) >= kLoaderShare) {
       summary_.findings.push_back({"slow_operator",
                                    {{"op", std::string(kPhaseNames[kLoader])}},
                                    loading,
