@@ -158,6 +158,8 @@ class RollCall {
     if (closes && statement.window == fenced_.window) {
       for (const wire::Recorded& each : statement.segments) note_recorded(each, showing);
     }
+    WindowId& resumes_with = source(statement.source).resumes_with;
+    resumes_with = std::max(resumes_with, statement.resumes_with);
     note_workers(statement);
     for (const wire::Life& life : statement.lives) {
       if (closes) showing.lives[life.worker] = life;
@@ -166,6 +168,7 @@ class RollCall {
     if (!closes || !run.launch.is_elastic()) return;
     const auto still_stated = std::views::keys(showing.lives);
     source(statement.source).workers.assign(still_stated.begin(), still_stated.end());
+    source(statement.source).unstated.clear();
     run.coordinated |= statement.coordinated;
     std::ranges::copy(statement.vouches, std::back_inserter(vouches_[showing.run]));
   }
@@ -196,7 +199,8 @@ class RollCall {
     std::vector<WorkerId>& workers = source(statement.source).workers;
     const auto known = std::ssize(workers);
     for (const wire::Life& life : statement.lives) {
-      if (std::binary_search(workers.begin(), workers.begin() + known, life.worker)) continue;
+      const bool was_unstated = source(statement.source).unstated.erase(life.worker) > 0;
+      if (!was_unstated && std::binary_search(workers.begin(), workers.begin() + known, life.worker)) continue;
       workers.push_back(life.worker);
       const WindowId from = statement.unacknowledged_from;
       // Any statement but a goodbye may be followed by another life that is lost too.
@@ -247,7 +251,26 @@ class RollCall {
       showings_.at(origin->second.source).has_segments = true;
       Nanos& heard_until = source(origin->second.source).heard_until;
       heard_until = std::max(heard_until, start_ + std::bit_width(delivered.slices) * kSliceLength);
+      if (!showings_.at(origin->second.source).closed) note_unstated_life(origin->second, key.worker, delivered);
     }
+  }
+
+  // Segments tell of a life that began after its source's last statement.
+  void note_unstated_life(const Origin& origin, WorkerId worker, const Delivered& delivered) {
+    const int first = std::countr_zero(delivered.slices), last = std::bit_width(delivered.slices) - 1;
+    if (first >= last && std::ranges::max(delivered.events) == 0) return;  // it may be the note of a relay
+    Source& known = source(origin.source);
+    if (!has_opened(origin.source, worker)) {
+      known.workers.insert(std::ranges::lower_bound(known.workers, worker), worker);
+      known.unstated.insert(worker);
+    }
+    Run& run = runs()[origin.run];
+    if (!run.launch.may_have(worker)) return;
+    const LatestLife life{origin.source, delivered.ends != 0 ? LifeState::ended : LifeState::running,
+                          start_ + first * kSliceLength, start_ + last * kSliceLength};
+    LatestLife& latest = run.lives.try_emplace(worker, life).first->second;
+    const bool is_stated = latest.source == origin.source && latest.state == LifeState::running;
+    if (!is_stated && life.until > latest.until) latest = life;
   }
 
   // Two sources may have drawn the same number for their process. The worker is listed, whichever is chosen.
@@ -406,12 +429,13 @@ class RollCall {
   }
 
   void expire() {
-    const bool deserted = fenced_.segments.empty() && fenced_.statements.empty();
     for (const auto& [id, showing] : showings_) {
       Source& known = source(id);
-      known.silent_windows = showing.is_heard() ? 0 : known.silent_windows + (fenced_.deliverable ? 1 : 0);
-      if (showing.spoke) continue;
-      const std::uint32_t lease = std::min(lease_of(id), deserted ? fenced_.lease : kLeaseWindows);
+      const bool outlived = fenced_.window < known.resumes_with;
+      if (!outlived) known.resumes_with = 0;
+      known.silent_windows = showing.is_heard() || outlived ? 0 : known.silent_windows + (fenced_.deliverable ? 1 : 0);
+      if (showing.spoke || outlived) continue;
+      const std::uint32_t lease = std::min(lease_of(id), fenced_.lease);
       if (known.silent_windows >= lease) result_.expired.push_back(id);
     }
     for (const SourceId id : result_.expired) expired_.insert(source(id).workers.begin(), source(id).workers.end());

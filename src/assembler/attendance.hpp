@@ -36,7 +36,7 @@ struct FencedWindow {
   std::vector<wire::Statement> statements;
   std::map<segment::Key, Delivered> segments;
   bool deliverable = true;               // sources could have delivered it, so their silence says something
-  std::uint32_t lease = kLeaseWindows;   // in place of that, if the whole job is silent
+  std::uint32_t lease = kLeaseWindows;   // in place of that, so that a search of all cases reaches expiries
   bool given_up = false;                 // what an operator gave up may have been anyone's, so the window has a report
   std::vector<cluster::Turnout> polled;  // only their hindsight counts
 };

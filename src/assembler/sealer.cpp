@@ -22,9 +22,6 @@ constexpr Nanos kPausePerSource = 20 * kMicrosecond;
 constexpr Nanos kPausePerJob = 100 * kMicrosecond;
 // There may be hundreds of jobs that are only waiting for the grace to end.
 constexpr Nanos kLongestRest = 500 * kMillisecond;
-// A dead job's windows cost about as much as a live one's, so when many have died they are given up sooner.
-constexpr std::ptrdiff_t kManyDeadJobs = 16;
-constexpr std::uint32_t kLeaseAmongMany = 5;
 // Unpublished manifests stay in the ledger, so a long stall in analysis stalls sealing too.
 constexpr std::ptrdiff_t kMaxUnpublished = 120;
 constexpr std::size_t kMaxUnpublishedKeys = kMaxUnpublished * kMaxWorkers;
@@ -33,17 +30,6 @@ constexpr std::ptrdiff_t kAnalysisBacklog = 6;
 
 std::ptrdiff_t unpublished(const cluster::Job& job) {
   return std::distance(job.manifests.upper_bound(job.head), job.manifests.end());
-}
-
-std::uint32_t lease_in(const cluster::LedgerState& ledger) {
-  const auto is_dead = [](const auto& other) {
-    const cluster::Job& job = other.second;
-    return job.record->last == JobRecord::kOpen && job.table->empty_windows > 0 &&
-           job.record->sealed == job.record->decided;
-  };
-  std::ptrdiff_t dead = 0;
-  const auto is_one_too_many = [&](const auto& other) { return is_dead(other) && ++dead > kManyDeadJobs; };
-  return std::ranges::any_of(ledger.jobs, is_one_too_many) ? kLeaseAmongMany : kLeaseWindows;
 }
 
 // Whether every slice of the next window has enough holders left for a source to deliver to.
@@ -135,16 +121,13 @@ bool Sealer::leaves_to_another(const JobRecord& record) {
 wire::Task<Attendance> Sealer::call_roll(cluster::Ref<wire::Span> span, const Fenced& fenced) const {
   const cluster::LedgerState& ledger = context_.ledger();
   const Record record = job()->record;
-  const bool is_empty = std::ranges::all_of(fenced.slices, [](const Stock& stock) { return stock.entries().empty(); });
-  const std::uint32_t lease = is_empty ? lease_in(ledger) : kLeaseWindows;
-  FencedWindow window{record->next,
-                      record->decided,
-                      fenced.statements,
-                      delivered_in(fenced.slices),
-                      has_its_holders(ledger, *record, *span),
-                      lease,
-                      fenced.given_up,
-                      awaited_.elastic};
+  FencedWindow window{.window = record->next,
+                      .previous = record->decided,
+                      .statements = fenced.statements,
+                      .segments = delivered_in(fenced.slices),
+                      .deliverable = has_its_holders(ledger, *record, *span),
+                      .given_up = fenced.given_up,
+                      .polled = awaited_.elastic};
   const bool is_large = std::max(window.segments.size(), job()->table->current().lives.size()) >= kLargeJobWorkers;
   auto call = [table = job()->table, window = std::move(window)] { return take_attendance(*table, window); };
   if (!is_large) co_return call();

@@ -12,6 +12,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "wire/statement.hpp"
@@ -29,9 +30,12 @@ struct Source {
   bool member = false;               // of the present generation
   bool set_aside = false;            // some of its segments were, as the window closed
   std::string version;               // the job's label for its code ($HOLDUP_VERSION), or empty
+  WindowId resumes_with = 0;         // as its hellos say; 0 once that window has come
+  std::set<WorkerId> unstated;       // those of its workers that are known only from their segments
 
   bool operator==(const Source&) const = default;
-  MSGPACK_DEFINE(began, process, workers, heard_until, silent_windows, member, set_aside, version)
+  MSGPACK_DEFINE(began, process, workers, heard_until, silent_windows, member, set_aside, version, resumes_with,
+                 unstated)
 };
 
 struct LatestLife {

@@ -32,6 +32,7 @@ wire::Statement read_statement(std::string_view packed) {
   require_stated(statement.kind <= Kind::goodbye && statement.source != 0, "it has no kind or no source");
   require_stated(statement.window > 0 && statement.window < kLastStatedWindow, "its window is out of range");
   statement.unacknowledged_from = std::clamp<WindowId>(statement.unacknowledged_from, 1, statement.window);
+  statement.resumes_with = std::min(statement.resumes_with, statement.deadline);
   require_stated(!statement.lives.empty() &&
                      statement.lives.size() <= (launch.is_elastic() ? wire::kMaxStatedLives : launch.workers),
                  "it has no lives, or too many");

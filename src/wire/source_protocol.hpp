@@ -34,7 +34,8 @@ enum class HelloStatus : std::uint8_t {
 //  - again after a holder has answered `closed`.
 // It goes on putting while it repeats a hello. One hello serves for all the reasons that arose before it was made.
 //
-// A goodbye is sent here too, once all segments are settled and until it is `filed`, even if no hello has been.
+// A goodbye is sent here too, once all segments are settled and until it is `filed`. It needs no hello before it,
+// unless an earlier window that is still open lacks both events and its watermark.
 struct Hello {
   static constexpr std::uint8_t kType = 1;
   static constexpr Role kRole = Role::source;

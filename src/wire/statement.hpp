@@ -94,7 +94,8 @@ struct Statement {
   Nanos began = 0;
   // segment::process_of its incarnations, drawn for each source. It tells whose a segment is if no watermark names it.
   Incarnation process = 0;
-  // The window that a watermark or goodbye closes. In a hello, the oldest whose watermark the source may yet deliver.
+  // The window that a watermark or goodbye closes. In a hello, the oldest that has to know of the source: the first
+  // that lacks both events and its watermark, or else `resumes_with`.
   WindowId window = 0;
   // No window before this one lacks any of the source's events, now or later, unless an acknowledged statement has
   // said so already. It is at most `window`. The report that first hears of a worker from this source has the worker
@@ -122,13 +123,16 @@ struct Statement {
   // block, the later comes last.
   std::vector<Vouch> vouches;
   std::string version;  // the job's label for its code ($HOLDUP_VERSION), or empty
+  // In a hello, the oldest window whose watermark the source may yet deliver. It has outlived the earlier ones, so it
+  // does not expire in them.
+  WindowId resumes_with = 0;
 
   // Whether, filed under that window, it names all that the source recorded there.
   bool closes(WindowId filed) const { return kind == Kind::goodbye || (kind == Kind::watermark && window == filed); }
 
   bool operator==(const Statement&) const = default;
   MSGPACK_DEFINE(kind, source, launch, began, process, window, unacknowledged_from, deadline, lives, segments,
-                 provisional, first_window, coordinated, vouches, version)
+                 provisional, first_window, coordinated, vouches, version, resumes_with)
 };
 
 }  // namespace holdup::wire

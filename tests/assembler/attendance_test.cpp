@@ -440,12 +440,6 @@ TEST_F(Attend, AFailureInAHelloFromAfterAnOutageIsNotListedEarly) {
   EXPECT_FALSE(at(1).table.current().has_lost_lives());
 }
 
-TEST_F(Attend, AmongManyDeadJobsOneExpiresSooner) {
-  add(kPair, {{0}, {1}}, kForEver, 5);
-  for (int window = 1; window <= 5; ++window) tampers[window] = [](FencedWindow& fenced) { fenced.lease = 5; };
-  EXPECT_TRUE(at(5).over);
-}
-
 TEST_F(Attend, ALateGoodbyeIsMissedOnlyForWorkersThatRanSinceItsLoss) {
   add(kPair, {{0}});
   lose(add(kPair, {{1, 0, 5}}, 15), 0, 1);

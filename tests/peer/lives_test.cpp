@@ -223,17 +223,6 @@ TEST_F(Pair, ARelaunchDoesNotInheritEnds) {
   EXPECT_EQ(amiss_through(77), "1-74: no report; 75-77: 1 silent");
 }
 
-TEST_F(Lives, AJobThatHasDiedAmongManySoonStopsCostingReports) {
-  std::array<Source*, 21> sources{};
-  for (int job = 0; job < 21; ++job) sources.at(job) = &launch({"1", 1}, {0}, 0, std::to_string(job));
-  at(2.05);
-  for (Source* source : sources) kill(*source);
-  at(90);
-  int whole_minutes = 0;
-  for (int job = 0; job < 21; ++job) whole_minutes += oracle.reports(std::to_string(job)).size() > 15;
-  EXPECT_LE(whole_minutes, 16);
-}
-
 TEST_F(Lives, AJobThatHasDiedAloneIsReportedForAMinute) {
   Source& source = launch({"1", 1}, {0});
   at(2.05);

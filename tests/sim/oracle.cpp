@@ -13,8 +13,7 @@ namespace {
 
 constexpr Nanos kClockError = 50 * kMillisecond;  // between peers
 constexpr Nanos kReach = 295 * kSecond;           // older events are not taken
-constexpr WindowId kLease = 60, kLeaseAmongMany = 5;
-constexpr std::size_t kManyJobs = 16;
+constexpr WindowId kLease = 60;
 
 WindowId last_of(const Reports& reports) { return reports.empty() ? 0 : reports.rbegin()->first; }
 
@@ -176,7 +175,7 @@ void Oracle::check_reports() const {
     const auto span = spans_.lower_bound(window);
     return span != spans_.end() && span->second.first > window;
   };
-  const Limits limits{jobs_.size() > kManyJobs ? kLeaseAmongMany : kLease, is_hole};
+  const Limits limits{kLease, is_hole};
   for (const auto& [name, job] : jobs_) {
     check_invariants(name, job.history, job.reports, limits);
     check_replay(job);

@@ -115,7 +115,7 @@ void Source::settle(const segment::Header& header, bool acknowledged) {
       vouches_->note_acknowledged(window);
       forget_lives(window - kRestatedWindows);
     } else {
-      given_up_ = std::max(given_up_, window);
+      give_up(window);
     }
     return;
   }
@@ -239,22 +239,32 @@ Blob Source::close_window() {
   return envelope;
 }
 
+void Source::give_up(WindowId window) {
+  given_up_ = std::max(given_up_, window);
+  if (lossy_.contains(window)) untold_from_ = std::min(window, untold_from_.value_or(window));
+}
+
 void Source::skip_window() {
-  given_up_ = std::max(given_up_, next_);
+  give_up(next_);
   fold_next_window();
 }
 
-bool Source::goodbye_is_due(WindowId open_from) const { return last_ == next_ && !oldest_unsettled(open_from); }
+bool Source::goodbye_is_due(WindowId open_from) const {
+  const bool owes_hello = untold_from_ && given_up_ >= std::max(open_from, resumed_with_.value_or(0));
+  return last_ == next_ && !oldest_unsettled(open_from) && !owes_hello;
+}
 
 bool Source::has_news(WindowId open_from) const {
-  return !departed_ && (!registered() || forgotten_ || given_up_ >= *filed_under_ || goodbye_is_due(open_from));
+  return !departed_ && (!registered() || forgotten_ || given_up_ >= *resumed_with_ || goodbye_is_due(open_from));
 }
 
 wire::Statement Source::news(WindowId open_from, WindowId present) {
   const WindowId oldest = watermarks_.empty() ? next_ : std::min(next_, watermarks_.begin()->first);
+  const WindowId first = std::min(oldest, std::max(untold_from_.value_or(oldest), open_from));
   wire::Statement made =
-      goodbye_is_due(open_from) ? statement(StatementKind::goodbye, next_) : statement(StatementKind::hello, oldest);
-  made.deadline = deadline_ = std::max(deadline_, std::max(present, made.window) + wire::kHelloWindows);
+      goodbye_is_due(open_from) ? statement(StatementKind::goodbye, next_) : statement(StatementKind::hello, first);
+  made.resumes_with = oldest;
+  made.deadline = deadline_ = std::max(deadline_, std::max({present, oldest, made.window}) + wire::kHelloWindows);
   for (const auto& [worker, life] : latest_) {
     made.lives.push_back(life.stated);
     const auto running = running_.find({worker, life.incarnation});
@@ -264,7 +274,9 @@ wire::Statement Source::news(WindowId open_from, WindowId present) {
 }
 
 void Source::note_filed(const wire::Statement& statement, WindowId window) {
-  filed_under_ = std::max(window, filed_under_.value_or(window));
+  resumed_with_ = std::max({window, statement.resumes_with, resumed_with_.value_or(window)});
+  if (given_up_ < *resumed_with_) untold_from_.reset();
+  if (untold_from_) untold_from_ = std::max(*untold_from_, *resumed_with_);
   forgotten_ = false;
   departed_ |= statement.kind == StatementKind::goodbye;
   lossy_.erase(lossy_.begin(), lossy_.lower_bound(statement.window));
@@ -305,9 +317,10 @@ void Source::move_by(SliceId slices, WindowId sent_before) {
   cut_before_ = cut_before_ == 0 ? 0 : cut_before_ + slices;
   if (last_) last_ = std::max({moved(*last_), next_, slices_.empty() ? 0 : window_of(slices_.rbegin()->first)});
   if (WindowId& first = identity_.first_window; first != 0) first = std::min(first, moved(first));
-  given_up_ = -1;
+  untold_from_ = untold_from_ && !registered() ? std::optional(moved(*untold_from_)) : std::nullopt;
+  given_up_ = untold_from_ ? next_ - 1 : -1;
   forgotten_ = true;
-  if (registered()) filed_under_ = 0;
+  if (registered()) resumed_with_ = 0;
 }
 
 void Source::recount(const segment::Header& header) {

@@ -11,6 +11,7 @@
 //  3. No life ends before a time at which a statement had it running, so its end always outranks that statement.
 //  4. A window that lacks a segment stays in `unacknowledged_from` until a statement that covers it is acknowledged.
 //  5. An elastic source forgets no life that runs, and never its last, so it always has a worker to be listed by.
+//  6. If a window lacks both events and its watermark, a hello is filed under it or before it, unless it is sealed.
 #pragma once
 
 #include <map>
@@ -72,7 +73,7 @@ class Source {
   const wire::Statement& identity() const { return identity_; }
   std::optional<wire::Life> life(segment::Key key) const;  // if it is its worker's latest
   bool any_running() const { return !running_.empty(); }
-  bool registered() const { return filed_under_.has_value(); }
+  bool registered() const { return resumed_with_.has_value(); }
   bool closed() const { return last_.has_value(); }
   bool departed() const { return departed_; }
 
@@ -101,6 +102,7 @@ class Source {
   static void limit(Lives& lives);
   void fold_next_window();
   wire::Statement fold_into_watermark();
+  void give_up(WindowId window);
   bool goodbye_is_due(WindowId open_from) const;
   wire::Statement statement(wire::Statement::Kind kind, WindowId window) const;
   std::vector<wire::Recorded> recorded_in(WindowId window) const;
@@ -120,8 +122,9 @@ class Source {
   std::map<WindowId, std::size_t> unsettled_;    // how many segments are on their way
   std::map<WindowId, segment::Key> watermarks_;  // that are on their way
   std::set<WindowId> lossy_;
-  WindowId given_up_ = -1;               // the latest window whose watermark was
-  std::optional<WindowId> filed_under_;  // its latest hello
+  WindowId given_up_ = -1;                // the latest window whose watermark was
+  std::optional<WindowId> untold_from_;   // the first of those that lacks events, since the last hello
+  std::optional<WindowId> resumed_with_;  // a hello is needed for no earlier window
   bool forgotten_ = false;
   WindowId deadline_ = 0;
   bool departed_ = false;
