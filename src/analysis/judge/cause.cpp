@@ -79,8 +79,8 @@ std::array<Nanos, kCauses.size()> losses_of_like(const Case& now, const Finding&
   return typical;
 }
 
-// Heavier records slow every operator that takes them, and spare one that takes none. A slow core makes no such choice.
-bool has_heavier_records(const Case& now, const Finding& finding) {
+// A slow core slows all that runs on it. Heavier work is in some operators, and spares others.
+bool spares_other_work(const Case& now, const Finding& finding) {
   const WorkerId id = finding.witness.first;
   // The costs are the last window's, which must have had the fault too.
   const auto track =
@@ -88,20 +88,25 @@ bool has_heavier_records(const Case& now, const Finding& finding) {
   if (track == now.before.tracks.end()) return false;
   // A short operator's cost varies, so one window does not undo what the last showed.
   const Ratio most = times(finding.slowness, track->finding().computes ? percent(75) : kAlike);
-  bool spares_other_work = false;
+  Nanos usual = 0, spared = 0;
+  bool spares_records = false;
   for (const auto& [op, stage] : now.before.stages) {
     const auto found = stage.instances.find(id);
-    if (op == finding.op || !split_op(op).system.empty() || stage.usual_workers < 2 || found == stage.instances.end())
-      continue;
+    if (!split_op(op).system.empty() || stage.usual_workers < 2 || found == stage.instances.end()) continue;
     const Instance& instance = found->second;
-    if (instance.cost == 0 || stage.usual_busy / stage.usual_workers < kWindowLength / 200 ||
-        log_of(ratio(instance.cost, stage.usual_cost)) >= most)
+    const Nanos time = stage.usual_busy / stage.usual_workers;
+    // It may have been timed before the fault.
+    if (instance.cost == 0 || instance.age > now.span) continue;
+    usual += time;
+    if (op == finding.op || time < kWindowLength / 200 || log_of(ratio(instance.cost, stage.usual_cost)) >= most)
       continue;
-    if (stage.counts_records) return false;
-    // Runs of microseconds only handle messages, and a worker that is behind gets those with no waking up.
-    spares_other_work |= stage.usual_cost / 1000 >= kMillisecond / 10;
+    spares_records |= stage.counts_records;
+    // A worker that is behind gets larger batches, which are cheaper, and handles messages with no waking up.
+    const Nanos run = scale(stage.usual_cost, stage.usual_size, 1'000'000);
+    spared += instance.size <= times(stage.usual_size, kGross) && run >= kMillisecond / 10 ? time : 0;
   }
-  return spares_other_work;
+  // Heavier records slow every operator that takes them. And one that takes little time for them may only read them.
+  return spared > (spares_records ? usual / 5 : 0);
 }
 
 void find_in_worker(const Case& now, Finding& finding) {
@@ -147,8 +152,8 @@ void find_in_worker(const Case& now, Finding& finding) {
     finding.cause = Cause::blocked;
     finding.cause_part = std::min(kOne, of_window(*own.back()));
   } else if (evidence.measure == "ns_per_record" && finding.culprit.is_accused()) {
-    finding.computes = has_heavier_records(now, finding);
-    finding.cause = finding.computes ? Cause::unknown : Cause::slow_core;
+    finding.computes = spares_other_work(now, finding);
+    finding.cause = finding.computes || finding.unlike_work ? Cause::unknown : Cause::slow_core;
   } else if (evidence.measure == "ns_per_run" && finding.culprit.is_accused() &&
              evidence.value >= times(evidence.typical, kSlowestCore) &&
              worker.vitals.cpu_ns >= times(worker.total(&WorkerSummary::busy), kFlatOut)) {
@@ -351,7 +356,7 @@ bool restart_helps(const Finding& finding, int windows) {
       return finding.culprit.kind == Trouble::silent_worker ||
              ((finding.culprit.kind == Trouble::slow_worker ||
                (finding.culprit.kind == Trouble::slow_operator && finding.members == 1)) &&
-              finding.evidence.measure == "ns_per_record" && !is_crowded(finding) && !finding.one_task);
+              finding.evidence.measure == "ns_per_record" && !is_crowded(finding) && !finding.unlike_work);
     default:
       return false;
   }

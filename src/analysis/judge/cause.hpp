@@ -31,7 +31,8 @@ inline bool is_crowded(const Finding& finding) { return finding.cause == Cause::
 // A slow worker's events may be just those of one with more to do, or of one that waits for an outside system. Then the
 // time is known to be lost in that worker, but nothing is known against its machine.
 inline bool is_machine_unsure(const Finding& finding) {
-  const bool uncounted = finding.cause == Cause::unknown && finding.evidence.measure == "ns_per_run";
+  const bool uncounted =
+      finding.cause == Cause::unknown && (finding.evidence.measure == "ns_per_run" || finding.unlike_work);
   return finding.culprit.kind == Trouble::slow_worker && finding.culprit.worker != kNobody &&
          (uncounted || finding.computes || finding.cause == Cause::blocked || finding.cause == Cause::more_work);
 }

@@ -1,6 +1,7 @@
 #include "analysis/judge/back_pressure.hpp"
 #include "analysis/judge/cause.hpp"
 #include "analysis/judge/excess.hpp"
+#include "analysis/judge/same_work.hpp"
 #include "analysis/judge/visits.hpp"
 
 namespace holdup::analysis {
@@ -90,6 +91,7 @@ class WorkJudge {
     for (auto& [id, instance] : stage.instances) {
       const bool away = is_away(op, like, id);
       if (away) instance.debt += kGross;
+      if (instance.cost <= times(like.cost.typical, kNotable)) instance.slow_runs = 0;
       // One that has no like is seen to pause beside its own past.
       if (like.cost.values.size() == 1 && instance.age == 0 && stage.lessons >= kTrustAfter &&
           instance.longest > times(stage.usual_longest, kOverdue) + kLongPause && instance.cost > 0)
@@ -101,8 +103,7 @@ class WorkJudge {
         if (instance.longest > times(like.longest.limit, kOverdue))
           dearer_[id].pause = std::max(dearer_[id].pause, instance.longest);
       } else if (instance.cost > 0 && like.cost.values.size() > 1) {
-        add_dearer(op, stage, like, id);
-        if (dearer_[id].finding.op == op) dearer_[id].finding.one_task = work.undecided.contains(id);
+        add_dearer(op, stage, like, id, work.undecided.contains(id));
         if (!away && !attracts_records(now_, stage, like, instance)) add_more(op, stage, like, id);
       }
       const Ratio own = dearer_[id].finding.excess + more_[id].finding.excess - before;
@@ -203,7 +204,7 @@ class WorkJudge {
     return now_.seen.ops[main_op(id)] != op && 2 * roles_[main_op(id)] < stage.instances.size();
   }
 
-  void add_dearer(const std::string& op, const Stage& stage, const Like& like, WorkerId id) {
+  void add_dearer(const std::string& op, const Stage& stage, const Like& like, WorkerId id, bool undecided) {
     const Instance& instance = stage.instances.at(id);
     Sum& sum = dearer_[id];
     // One that is slower by chance, in a few runs, does not share its neighbour's fault.
@@ -226,13 +227,9 @@ class WorkJudge {
     if (contrast.factor <= stage.by_chance()) contrast.factor = kOne;
     const bool no_busier = is_no_busier(instance, like);
 
-    // Fewer records in a run that takes no longer cost nothing, unless the job needed more.
-    if (no_busier && times(instance.size, kGross) < like.median_size && now_.has_past() && !symptom_.is_slower() &&
-        scale(instance.size, instance.cost, 1'000'000) <=
-            times(scale(like.median_size, like.cost.typical, 1'000'000), kNotable) &&
-        !now_.accuses(PieceId(id, kNobody)))
-      contrast.factor = std::min(contrast.factor, instance.dearer.first);
-
+    // Small runs cost the job something only if there are so many more that their worker is busier.
+    const bool smaller = has_only_smaller_runs(now_, symptom_, id, stage, like);
+    if (smaller && no_busier) contrast.factor = kOne;
     // A pause is a small part of a worker's time, but all of it is on the path, and so is the queue that it leaves.
     const Nanos run = scale(instance.longest, std::min(instance.size, like.size.typical), instance.size);
     const bool left_behind = times(like.cost.typical, kGross) < stage.usual_cost && run <= stage.usual_longest &&
@@ -267,6 +264,7 @@ class WorkJudge {
                        (no_busier && !stage.counts_records && !pauses);
     if (!add(id, instance, contrast, sum)) return;
     sum.finding.op = op;
+    sum.finding.unlike_work = undecided || smaller;
     sum.finding.evidence = pauses ? against(like.longest, "pause_us", instance.longest, kMicrosecond)
                                   : against(like.cost, stage.cost_measure(), instance.cost);
     if (!pauses && now_.has_past()) sum.finding.evidence.past = times(stage.usual_cost, instance.dearer.usual);

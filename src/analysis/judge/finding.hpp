@@ -85,7 +85,7 @@ struct Finding {
   bool on_one_machine = false;  // all of a stage's instances are
   bool warming = false;         // its worker has been slow since it began, a moment ago
   bool computes = false;        // the time that it lost went on a core that is not slow
-  bool one_task = false;        // it rests on a single run, which may be a costly one
+  bool unlike_work = false;     // its runs may differ from those that they are set beside (same_work.hpp)
   bool direction_unsure = false, both_ways = false;
   Cause cause = Cause::unknown;
   Ratio cause_part = 0;  // of the witness's time, that the vital sign took
@@ -107,7 +107,7 @@ struct Finding {
   }
   MSGPACK_DEFINE(culprit, witness, op, evidence, pieces, members, excess, fresh, since_start, off_path, slowness,
                  certain, direction_unsure, both_ways, fitful, cause, cause_part, frame, grew_in, cycle, detail,
-                 confirmed, guessed, warming, computes, one_task)
+                 confirmed, guessed, warming, computes, unlike_work)
 };
 
 // The root of waits that have lasted so long.

@@ -103,15 +103,16 @@ struct Instance {
   Ratio debt = 0;               // windows of work that it has fallen behind its like
   Bias dearer, fuller;
   std::optional<Mean> mean;  // in a stage that is restless, or may soon be
+  int slow_runs = 0;         // that have ended since it was last as quick as its like, up to kTrustAfter
   bool swamped = false;      // in this window it has far more to do than its like, be that a backlog or not
 
-  MSGPACK_DEFINE(cost, size, longest, age, load, busy, on_path, debt, dearer, fuller, mean)
+  MSGPACK_DEFINE(cost, size, longest, age, load, busy, on_path, debt, dearer, fuller, mean, slow_runs)
 };
 
 struct Stage {
   FlatMap<WorkerId, Instance> instances;  // in a large job, only those that stand out
-  // While the job was well: a typical instance's cost, all instances' busy time, and the longest run.
-  std::int64_t usual_cost = 0;
+  // While the job was well: a typical instance's cost and size, all instances' busy time, and the longest run.
+  std::int64_t usual_cost = 0, usual_size = 0;
   Nanos usual_busy = 0, usual_longest = 0;
   // Its cost and its runs' length when it was young. These do not follow a change that comes slowly.
   std::int64_t first_cost = 0;
@@ -142,7 +143,7 @@ struct Stage {
   const char* cost_measure() const { return counts_records ? "ns_per_record" : "ns_per_run"; }
   MSGPACK_DEFINE(instances, usual_cost, usual_busy, usual_longest, first_cost, first_run, usual_share, cost_scatter,
                  load_scatter, unrest, usual_workers, lessons, unseen, counts_records, from_start, turn_cost, repeats,
-                 usual_blocked, first_visits, restless, is_drained)
+                 usual_blocked, first_visits, restless, is_drained, usual_size)
 };
 
 struct LinkPast {

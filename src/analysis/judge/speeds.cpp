@@ -28,6 +28,15 @@ std::int64_t levelled_cost(const Instance& instance) {
   return instance.dearer.first >= kGross ? ratio(instance.cost, instance.dearer.first) : instance.cost;
 }
 
+// Most instances may have small runs, and the typical cost be that of the few that still have full ones.
+std::int64_t size_of_the_quick(const Stage& stage, std::int64_t typical_cost) {
+  std::vector<std::int64_t> sizes;
+  for (const auto& [worker, instance] : stage.instances) {
+    if (instance.cost > 0 && instance.cost <= typical_cost) sizes.push_back(instance.size);
+  }
+  return low_median(std::move(sizes));
+}
+
 // A receive that wakes a worker begins a run too, which is no unit of work where `run` events name the real ones.
 void time_runs(const OpUse& use, bool counted, bool named, Instance& instance) {
   const std::int64_t runs = named ? use.done_runs - use.woken_runs : use.done_runs;
@@ -36,6 +45,9 @@ void time_runs(const OpUse& use, bool counted, bool named, Instance& instance) {
   instance.cost = std::max<std::int64_t>(1, scale(use.done_time, 1000, units));
   instance.size = scale(units, 1000, std::max<std::int64_t>(runs, 1));
   instance.longest = use.done_longest;
+  // Short runs beside a long one add little to what that shows.
+  instance.slow_runs = static_cast<int>(
+      std::min<std::int64_t>(instance.slow_runs + scale(use.done_time, 1, use.done_longest), kTrustAfter));
   instance.age = 0;
 }
 
@@ -50,7 +62,9 @@ void time_open_run(const Case& now, WorkerId id, const OpUse& use, Stage& stage)
   const std::int64_t size = stage.counts_records && worker.last().records > 0 ? worker.last().records * 1000
                             : is_taken_for_large(now, id, stage)              ? scale(running, 1'000'000, cost)
                             : timed                                           ? instance.size
+                            : stage.counts_records                            ? stage.usual_size
                                                                               : 1000;
+  if (size == 0) return;
   instance.cost =
       std::max(cost, scale(use.done_time + running, 1'000'000, scale(use.done_time, 1'000'000, cost) + size));
   if (use.done_time == 0) instance.size = size;
@@ -212,7 +226,7 @@ Like::Like(const Stage& stage)
       size(each(stage, &Instance::size)),
       longest(each(stage, &Instance::longest)),
       load(each(stage, &Instance::load), runs, stage.load_scatter),
-      median_size(median(size.values)),
+      quick_size(size_of_the_quick(stage, cost.typical)),
       median_busy(low_median(each(stage, &Instance::busy))) {
   for (const auto& [worker, instance] : stage.instances) busy += instance.busy;
   // Instances that keep changing places differ by chance, however many their runs.
@@ -236,7 +250,8 @@ void measure_speeds(const Case& now, std::map<std::string, Stage>& stages) {
                   instance.debt,
                   instance.dearer,
                   instance.fuller,
-                  instance.mean};
+                  instance.mean,
+                  instance.slow_runs};
     }
   }
   std::vector<Stage*> stage_of(seen.ops.size());
@@ -304,6 +319,7 @@ void learn_speeds(const Case& now, bool well, Past& next) {
       learn_bias(now, instance.load, like.load, stage.usual_load(), stage.lessons, instance.fuller);
     }
     stage.usual_cost = now.learn(stage.usual_cost, like.cost.typical, stage.lessons);
+    stage.usual_size = now.learn(stage.usual_size, like.size.typical, stage.usual_size == 0 ? 0 : stage.lessons);
     // A stage that warms up is taken at its best.
     if (stage.lessons < kLearning * now.span ||
         (stage.lessons < kMemory * now.span && stage.usual_cost < stage.first_cost)) {

@@ -35,7 +35,7 @@ struct Like {
 
   std::int64_t runs = 0;  // of a typical instance in a window
   Norm cost, size, longest, load;
-  std::int64_t median_size = 0;     // of two, the larger
+  std::int64_t quick_size = 0;      // of the runs that have the typical cost or less
   Nanos busy = 0, median_busy = 0;  // of all, and of one
 };
 

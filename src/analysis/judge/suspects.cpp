@@ -4,6 +4,7 @@
 #include "analysis/judge/confirmation.hpp"
 #include "analysis/judge/excess.hpp"
 #include "analysis/judge/newcomers.hpp"
+#include "analysis/judge/same_work.hpp"
 #include "analysis/judge/scale.hpp"
 #include "analysis/judge/sequential_test.hpp"
 #include "analysis/judge/slow_collectives.hpp"
@@ -162,6 +163,7 @@ std::vector<Finding> find_suspects(const Case& now, const Symptom& symptom, Past
   allow_for_newcomers(now, symptom, work.dearer, next);
   excuse_displaced_work(next, work);
   std::vector<Finding> suspects = explain(now, work.dearer);
+  for (Finding& slow : suspects) slow.unlike_work |= rests_on_few_runs(slow, next.stages);
   if (now.has_past()) pool_standing(suspects);
   discount_old_flights(now, next, suspects);
   std::vector<Finding> in_links = explain(now, links);

@@ -177,6 +177,10 @@ void measure_speed(const Case& now, JobPast& past, Symptom& symptom) {
   const bool same_work = intake >= kFlatOut && busy.factor >= kFlatOut && is_as_busy_as_usual(now) &&
                          std::ranges::max(now.members, {}, &Member::busy).busy < kFlatOut;
 
+  // Smaller batches may keep the workers nearly as busy. Sources that wait as much as ever have read all that there
+  // was.
+  const bool reads_all = now.keeps_up && engaged.factor <= kNotable && is_as_busy_as_usual(now);
+  const Ratio offered = symptom.told_results && reads_all && intake > 0 ? intake : kOne;
   Ratio slower = 0, rarer = 0, load = kOne;
   for (const auto& [name, slices] : {std::pair<std::string, std::vector<std::int64_t>*>("messages", &past.messages),
                                      {past.counts_results ? "results" : "outputs", &past.outputs}}) {
@@ -199,7 +203,7 @@ void measure_speed(const Case& now, JobPast& past, Symptom& symptom) {
     load = std::max(load, change->factor);
     // Less input leaves the sources idle, and the rest less busy.
     const Ratio fewer = ratio(kOne, change->unusual + 1);
-    const Ratio by_work = slices == &past.outputs ? times(fewer, std::min(kOne, busy.factor)) : 0;
+    const Ratio by_work = slices == &past.outputs ? times(fewer, std::min({kOne, busy.factor, offered})) : 0;
     const Ratio by_pace =
         now.keeps_up ? 0 : times(pace->unusual, now.span > 1 ? kOne : std::min(kOne, engaged.unusual));
     slower = std::max({slower, kOne, by_pace});

@@ -94,6 +94,22 @@ void acquit_hung_instances(Verdict& verdict) {
   });
 }
 
+// Two slow workers take turns at waiting for each other, and only one of them may be on the path.
+std::set<int> find_slow_workers(const std::vector<Finding>& suspects, const Verdict& verdict) {
+  std::set<int> workers;
+  const auto add = [&](const Finding& finding) {
+    for (const auto& [worker, receiver] : finding.pieces) {
+      if (receiver == kNobody) workers.insert(worker);
+    }
+  };
+  std::ranges::for_each(verdict.findings, add);
+  for (const Track& track : verdict.next.tracks) add(track.finding());
+  for (const Finding& suspect : suspects) {
+    if (suspect.slowness >= log_of(kMarked) || suspect.excess >= kAllowance / 2) add(suspect);
+  }
+  return workers;
+}
+
 // Outputs that mark progress, as watermarks do, wait in a straggler's queue while the other records go on.
 void count_deliveries(const Case& now, Verdict& verdict) {
   Symptom& symptom = verdict.symptom;
@@ -165,6 +181,7 @@ Verdict reach_verdict(const Case& now) {
     if (stands_out && verdict.notes.size() < kMostNotes && std::ranges::none_of(next.tracks, covers))
       verdict.notes.push_back(suspect);
   }
+  verdict.slow_workers = find_slow_workers(suspects, verdict);
   count_deliveries(now, verdict);
   verdict.cost = loss_of(verdict);
   take_lags(now, verdict);

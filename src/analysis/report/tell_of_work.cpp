@@ -63,14 +63,14 @@ class WorkTeller : Teller {
                        in_percent(victim_->share), alone, in_frame());
   }
 
-  // A worker in the culprit's own process cannot be left alone.
+  // A worker cannot be left alone if it is slow itself, or shares its process with one that is.
   std::string spare_victim() const {
-    const auto process = [&](int worker) { return now_.members.at(worker).process; };
-    const bool inside = victim_ != nullptr && process(finding_.witness.first) != kNobody &&
-                        process(finding_.witness.first) == process(static_cast<int>(victim_->worker));
-    return victim_ == nullptr || inside
-               ? ""
-               : fmt::format(" Leave {} alone: it is only waiting.", name(static_cast<int>(victim_->worker)));
+    if (victim_ == nullptr) return "";
+    const int victim = static_cast<int>(victim_->worker), process = now_.members.at(victim).process;
+    const bool is_slow = std::ranges::any_of(verdict_.slow_workers, [&](int worker) {
+      return worker == victim || (process != kNobody && now_.members.at(worker).process == process);
+    });
+    return is_slow ? "" : fmt::format(" Leave {} alone: it is only waiting.", name(victim));
   }
 
   // What the deciding evidence says of the culprit's speed.

@@ -12,7 +12,10 @@ std::string runner_of(const Case& now, const Finding& finding) {
   const Culprit& culprit = finding.culprit;
   if (culprit.worker == kNobody && culprit.op.empty()) return place(culprit.process, culprit.host);
   const int worker = finding.witness.first;
-  const std::string where = place_of(now, worker);
+  const segment::Names& names = now.members.at(worker).names;
+  // Alerts quote the advice, and must not send anyone to a host that nothing is known against.
+  const bool named_for_host = !names.host.empty() && names.process.find(names.host) != std::string::npos;
+  const std::string where = !is_machine_unsure(finding) ? place_of(now, worker) : named_for_host ? "" : names.process;
   return where.empty() ? fmt::format("the process that runs {}", worker_name(now, worker)) : where;
 }
 

@@ -1,0 +1,147 @@
+// A restart is advised only where the same work takes longer, and only a worker that is not slow is left alone.
+#include "analysis/job_matchers.hpp"
+#include "analysis/tasks.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+constexpr Nanos kWorkChanges = ms(12'000);
+
+std::ptrdiff_t restarts_advised(const std::vector<Json>& all) {
+  return std::ranges::count_if(all, [](const Json& report) { return report["verdict"].value("restart_helps", false); });
+}
+
+// Every 100 ms a source deals each of four scorers a batch, which takes 12 ms and 80 µs a record. The first `quiet` of
+// them come to get 5 records and not 100, and the first to take `slowness` times as long.
+std::vector<Json> with_quiet_partitions(WorkerId quiet, int slowness = 1, Nanos from = kWorkChanges) {
+  constexpr int kWindows = 40;
+  Script script(5);
+  for (Nanos now = 0; now < kWindows * kSecond; now += ms(100)) {
+    std::uint64_t all = 0;
+    for (WorkerId id = 1; id <= 4; ++id) {
+      const Nanos records = id <= quiet && now >= from ? 5 : 100, begun = now + ms(1) + kHop;
+      const Nanos done = begun + (ms(12) + 80 * kMicrosecond * records) * (id == 1 && now >= from ? slowness : 1);
+      script.wait(id, now);
+      script.message(0, now + ms(1), id, begun);
+      script.run(id, begun, "score", records);
+      script.output(id, done, records, done - now);
+      script.wait(id, done);
+      all += records;
+    }
+    script.run(0, now, "read", all);
+    script.wait(0, now + ms(1));
+    script[0].vitals[now] = {.backlog = 0};
+  }
+  return reports(script, kWindows);
+}
+
+TEST(SameWork, RecordsThatComeInSmallerBatchesAreNoFault) {
+  for (WorkerId quiet = 1; quiet <= 4; ++quiet)
+    EXPECT_THAT(answers(with_quiet_partitions(quiet), 0), testing::IsSubsetOf({"fine none", "unknown unknown"}))
+        << quiet;
+  EXPECT_THAT(answers(with_quiet_partitions(1, 1, 0), 10), ElementsAre("fine none"));
+}
+
+TEST(SameWork, ASlowWorkerIsNamedThoughItsBatchesAreSmall) {
+  EXPECT_THAT(answers(with_quiet_partitions(1, 6), 15), testing::Each(testing::EndsWith(" slow_worker 1")));
+}
+
+TEST(SameWork, ADriverThatOnlyPollsIsNotSlow) {
+  Script script(2);
+  for (Nanos now = 0; now < ms(25'000); now += ms(50)) {
+    const bool polls = now >= kWorkChanges;
+    const Nanos answered = now + (polls ? ms(5) + 2 * kHop : ms(45) - kHop);
+    script.run(0, now, "schedule", polls ? 1 : 4);
+    script.wait(1, now);
+    script.message(0, now + ms(5), 1, now + ms(5) + kHop);
+    script.wait(0, now + ms(5));
+    script.run(1, now + ms(5) + kHop, polls ? "ping" : "map", polls ? 0 : 100);
+    script.message(1, answered, 0, answered + kHop);
+    script.wait(1, answered);
+    script.run(0, answered + kHop, "schedule", polls ? 1 : 4);
+    if (!polls) script.add(0, answered + ms(5), Kind::output);
+    if (polls) script.wait(0, answered + ms(5) + kHop);
+  }
+  const std::vector<Json> all = reports(script, 25);
+  EXPECT_EQ(restarts_advised(all), 0);
+  EXPECT_THAT(answers(all, 16), testing::Each(testing::EndsWith(" unexplained")));
+}
+
+// Rank 0's forward pass comes to take five times as long on its core, and perhaps its backward pass too.
+Json verdict_on_a_longer_forward_pass(bool slows_all) {
+  const auto work = [=](WorkerId id, Nanos now) {
+    const int times = id == 0 && now >= kWorkChanges ? 5 : 1;
+    return std::vector<Piece>{{"forward", times * ms(15), 64}, {"backward", (slows_all ? times : 1) * ms(25), 64}};
+  };
+  Script script = Ranks{work, 2}.write(40);
+  for (Nanos now = 0; now < ms(40'000); now += kSliceLength)
+    script[0].vitals[now] = {.cpu_ns = ms(99), .run_queue_ns = 0};
+  return reports(script, 40).back()["verdict"];
+}
+
+TEST(SameWork, ACoreIsNotSlowIfItTakesTheSameRecordsAsQuicklyInAnotherOperator) {
+  const Json metrics = verdict_on_a_longer_forward_pass(false), core = verdict_on_a_longer_forward_pass(true);
+  EXPECT_EQ(metrics["worker"], 0);
+  EXPECT_EQ(metrics["cause"], "unknown");
+  EXPECT_EQ(metrics["restart_helps"], false);
+  EXPECT_EQ(core["cause"], "slow_core");
+  EXPECT_EQ(core["restart_helps"], true);
+}
+
+// Steps take 700 ms, or twice that on a rank with a costly batch.
+std::vector<Json> with_costly_batches(const std::function<bool(WorkerId, Nanos since)>& is_costly) {
+  return computing([&](WorkerId id, Nanos now) {
+           return now >= kWorkChanges && is_costly(id, now - kWorkChanges) ? ms(1500) : ms(700);
+         })
+      .play(40);
+}
+
+TEST(SameWork, AFewLongRunsDoNotShowASlowMachine) {
+  const std::vector<Json> few =
+      with_costly_batches([](WorkerId id, Nanos since) { return id == 2 && since < ms(6000); });
+  EXPECT_THAT(answers(few, 0), Contains("slower slow_worker 2"));
+  EXPECT_EQ(restarts_advised(few), 0);
+  EXPECT_GT(restarts_advised(with_costly_batches([](WorkerId id, Nanos) { return id == 2; })), 15);
+}
+
+// Its records are told only at its end, which the others reach sooner.
+TEST(SameWork, AFirstTaskThatStillRunsIsNotOneRecord) {
+  const auto task = [](int partition, WorkerId, Nanos) { return Task{.size = partition == 0 ? 900 : 100}; };
+  const Tasks job{.task = task, .workers = 8, .partitions = 64, .usual = ms(2000), .counts = Tasks::Counts::last};
+  for (const Json& report : job.play(20))
+    EXPECT_THAT(report["verdict"].dump(), Not(testing::ContainsRegex("[0-9]{3}x longer")));
+}
+
+TEST(SameWork, OfTwoSlowWorkersNeitherIsLeftAlone) {
+  // Each worker passes its part on to the next, and waits for the last one's.
+  Script script(6);
+  for (Nanos now = 0; now < ms(25'000);) {
+    for (WorkerId id = 0; id < 6; ++id) {
+      script.run(id, now, "relay", 100);
+      now += (id == 2 || id == 3) && now >= kWorkChanges ? ms(17) - ms(id) : ms(4);
+      script.message(id, now, (id + 1) % 6, now + kHop);
+      script.wait(id, std::exchange(now, now + kHop));
+    }
+  }
+  const Json verdict = reports(script, 24).back()["verdict"];
+  EXPECT_EQ(verdict["worker"], 2);
+  EXPECT_THAT(verdict["advice"], Not(HasSubstr("Leave")));
+}
+
+TEST(SameWork, TheAdviceNamesNoHostWhileTheMachineIsUnsure) {
+  for (const std::uint64_t records : {0, 100}) {
+    for (const char* process : {"solver", "solver@node-7", "node-7"}) {
+      const auto work = [=](WorkerId id, Nanos now) {
+        return std::vector<Piece>{{"compute", id == 3 && now >= kWorkChanges ? ms(60) : ms(20), records}};
+      };
+      Script script = Ranks{work, 4}.write(18);
+      script[3].names = {.process = process, .host = "node-7"};
+      const Json verdict = reports(script, 18).back()["verdict"];
+      EXPECT_EQ(verdict.contains("machine_unsure"), records == 0);
+      EXPECT_EQ(verdict["advice"].get<std::string>().find("node-7") == std::string::npos, records == 0) << verdict;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace holdup::analysis
