@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/error.hpp"
+#include "client/process/blocked_signals.hpp"
 #include "client/process/job.hpp"
 #include "client/process/process_hooks.hpp"
 #include "client/vitals/remote_address.hpp"
@@ -45,12 +46,18 @@ auto guarded(Action action) -> decltype(action()) {
   }
 }
 
+Job& usable(holdup_job* job) {
+  if (from(job)->forked()) throw holdup::Error("the job was opened before a fork: open it again in this process");
+  return *from(job);
+}
+
+// For a brief action. It may take locks that an exit needs, so no signal's handler runs meanwhile.
 template <class Action>
 auto with_job(holdup_job* job, Action action) {
   return guarded([&]() -> decltype(action(*from(job))) {
     if (job == nullptr) return {};
-    if (from(job)->forked()) throw holdup::Error("the job was opened before a fork: open it again in this process");
-    return action(*from(job));
+    const holdup::client::BlockedSignals blocked;
+    return action(usable(job));
   });
 }
 
@@ -104,8 +111,8 @@ const char* holdup_error(void) { return last_error; }
 
 void holdup_close(holdup_job* job, uint32_t flush_ms, holdup_counters* counters) {
   if (counters != nullptr) *counters = {};
-  with_job(job, [&](Job& open) {
-    open.close(flush_ms * holdup::kMillisecond, counters);
+  guarded([&] {
+    if (job != nullptr) usable(job).close(flush_ms * holdup::kMillisecond, counters);
     return true;
   });
 }
@@ -342,12 +349,13 @@ void holdup_stack_at(holdup_job* job, uint32_t worker, int64_t t, const char* co
 void holdup_end_at(holdup_worker* worker, int64_t t) {
   if (worker == nullptr) return;
   // A destructor that exit runs must not hide that the process is failing.
-  const auto leave = [worker, t] {
+  const auto leave = [](void* given, Nanos time) {
+    auto* const leaving = static_cast<holdup_worker*>(given);
     if (holdup::client::state_after(holdup::client::exit_under_way()) != holdup::wire::LifeState::ended)
-      return holdup_abandon(worker);
-    from(worker)->leave(Worker::Life::ended, t);
+      return holdup_abandon(leaving);
+    from(leaving)->leave(Worker::Life::ended, time);
   };
-  if (!holdup::client::put_off_for_exit_status(leave)) leave();
+  if (!holdup::client::put_off_for_exit_status({leave, worker, t})) leave(worker, t);
 }
 
 void holdup_relay_send_at(holdup_relay* relay, int64_t t, uint32_t sender, uint32_t to, uint32_t ch, uint64_t seq) {

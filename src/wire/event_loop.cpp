@@ -185,14 +185,15 @@ void EventLoop::rest_through_burst() {
   }
 }
 
-void EventLoop::run() {
+void EventLoop::run(const std::function<void()>& after_stepping_aside) {
   const auto keep_running = asio::make_work_guard(io_);
   while (!stopped_) {
     while (io_.run_one() > 0) {
       if (in_burst_) rest_through_burst();
     }
     io_.restart();
-    const fork_gate::Outside outside;
+    { const fork_gate::Outside outside; }
+    if (after_stepping_aside) after_stepping_aside();
   }
   for (WorkQueue& pool : pools_) pool.threads.clear();
 }

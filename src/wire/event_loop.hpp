@@ -40,7 +40,7 @@ class EventLoop final : public Loop {
   void note_arrival(std::size_t bytes);
 
   asio::io_context& io() { return io_; }
-  void run();
+  void run(const std::function<void()>& after_stepping_aside = {});
   void stop() {
     stopped_ = true;
     io_.stop();

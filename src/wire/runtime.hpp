@@ -42,7 +42,7 @@ class Runtime {
   // credentials.
   void on_distrust(std::function<void(const std::string& reason)> tell);
   // Runs the loop on this thread until `stop`, and then waits for the work that lanes have begun.
-  void run();
+  void run(const std::function<void()>& after_stepping_aside = {});
   // From any thread.
   void stop();
   // Has the loop's thread step outside the fork gate. From any thread, and with no allocation.

@@ -3,6 +3,7 @@
 #include <netdb.h>
 #include <openssl/ssl.h>
 #include <sys/eventfd.h>
+#include <sys/prctl.h>
 #include <sys/wait.h>
 
 #include <latch>
@@ -11,7 +12,7 @@
 #include "base/fork_gate.hpp"
 #include "client/local_peers.hpp"
 #include "client/process/job.hpp"
-#include "client/process/termination.hpp"
+#include "client/process/witness.hpp"
 #include "wire/event_loop.hpp"
 
 namespace holdup::client::test {
@@ -53,10 +54,13 @@ class Program : public LocalPeers {
     std::abort();
   }
 
-  int outcome(pid_t child) {
+  // The peers stay until `is_over`.
+  int outcome(
+      pid_t child, const std::function<bool()>& is_over = [] { return true; }) {
     for (const wire::Address& peer : cluster.peers) peers.emplace_back(cluster.handler(peer), credentials.load(), peer);
     eventfd_write(peers_up.number(), 1);
     const int status = status_of(child);
+    eventually(is_over);
     peers.clear();
     return status;
   }
@@ -238,18 +242,25 @@ TEST_P(Status, DecidesWhetherAnEndInDoubtStandsEvenAfterAClose) {
 }
 
 // A program with a busy worker 0, a worker 1 that has ended in doubt, and a worker 2 that it has abandoned.
+// The test adopts its witness, to know when that is done.
 struct Stopping : Program {
+  Stopping() { prctl(PR_SET_CHILD_SUBREAPER, 1); }
+  ~Stopping() override { prctl(PR_SET_CHILD_SUBREAPER, 0); }
+
   template <class Stop>
   int status_after(Stop stop) {
-    return outcome(launch([&] {
+    const pid_t program = launch([&] {
       await_peers();
+      if (kHasWitness)
+        set_witness_program(std::filesystem::canonical("/proc/self/exe").replace_filename("libholdup.so").c_str());
       holdup_job* const job = holdup_open(&options);
       const auto open = [job](WorkerId id) { return holdup_worker_open(job, id, nullptr, nullptr, nullptr); };
       await_contact(job, open(0));
       holdup_end_in_doubt(job, open(1));
       holdup_abandon(open(2));
       stop(job);
-    }));
+    });
+    return outcome(program, [] { return waitpid(-1, nullptr, WNOHANG) < 0; });
   }
   static bool sigterm_is_handled() {
     struct sigaction action {};
@@ -258,13 +269,16 @@ struct Stopping : Program {
   }
   auto states() const { return std::array{cluster.latest_state(0), cluster.latest_state(1), cluster.latest_state(2)}; }
 
+  static constexpr bool kHasWitness = !kThreadSanitizer && !kAddressSanitizer;
   static constexpr auto kEnded = wire::LifeState::ended, kTerminated = wire::LifeState::terminated;
 };
 
 TEST_F(Stopping, BySigtermIsStatedAndStillKills) {
+  if (!kHasWitness) GTEST_SKIP() << "a library has no start-up code for its sanitizer, so it is not run as a program";
   cluster.goodbye_takes = 500 * kMillisecond;
   EXPECT_EQ(status_after([](holdup_job*) {
-              if (eventually(sigterm_is_handled)) raise(SIGTERM);
+              pause(1500);
+              raise(SIGTERM);
             }),
             SIGTERM);
   EXPECT_EQ(cluster.latest_state(0), kTerminated);
@@ -274,7 +288,7 @@ TEST_F(Stopping, BySigtermIsStatedAndStillKills) {
 // Some install a handler only then, and some die of the signal after their own cleaning up only then.
 TEST_F(Stopping, AProgramThatSetsUpItsHandlersAfterTheOpenFindsTheDefaultAction) {
   const auto look = [](holdup_job*) {
-    pause(1200);
+    pause(4500);
     _exit(sigterm_is_handled() ? 1 : 0);
   };
   EXPECT_EQ(status_after(look), 0);
@@ -299,11 +313,9 @@ TEST_F(Stopping, ByAnotherFailureIsNoTermination) {
   EXPECT_THAT(states(), testing::Each(wire::LifeState::failed));
 }
 
-TEST_F(Stopping, IsForALaterHandlerToDecideEvenIfItPassesTheSignalOn) {
+TEST_F(Stopping, IsForALaterHandlerToDecide) {
   const auto survive = [](holdup_job*) {
-    eventually(sigterm_is_handled);
-    static sighandler_t earlier = nullptr;
-    earlier = signal(SIGTERM, [](int number) { earlier(number); });
+    signal(SIGTERM, [](int) {});
     raise(SIGTERM);
     leave(0);
   };
@@ -313,7 +325,6 @@ TEST_F(Stopping, IsForALaterHandlerToDecideEvenIfItPassesTheSignalOn) {
 
 TEST_F(Stopping, OfAChildOfForkIsNotHandled) {
   const auto fork_one = [](holdup_job*) {
-    eventually(sigterm_is_handled);
     const pid_t child = fork();
     _exit(child == 0 ? signal(SIGTERM, SIG_DFL) != SIG_DFL : status_of(child) != 0);
   };
@@ -324,7 +335,7 @@ TEST_F(Stopping, KeepsWhatItHadChosenForSigterm) {
   const pid_t program = launch([&] {
     signal(SIGTERM, SIG_IGN);
     holdup_open(&options);
-    std::this_thread::sleep_for(kWatchForTerminationAfter + std::chrono::milliseconds(1500));
+    std::this_thread::sleep_for(std::chrono::milliseconds(1500));
     _exit(signal(SIGTERM, SIG_DFL) == SIG_IGN ? 0 : 1);
   });
   EXPECT_EQ(status_of(program), 0);
@@ -333,7 +344,6 @@ TEST_F(Stopping, KeepsWhatItHadChosenForSigterm) {
 TEST_F(Stopping, DiesOfSigtermThoughItsShipperIsStuck) {
   const pid_t program = launch([&] {
     auto* const stuck = reinterpret_cast<Job*>(holdup_open(&options));
-    eventually(sigterm_is_handled);
     fork_gate::shut([&] { stuck->step_aside(); }, fork_gate::Clock::time_point::max());
     raise(SIGTERM);
   });

@@ -112,9 +112,7 @@ def test_a_restart_is_a_new_generation_and_sigterm_is_no_crash(shared_cluster: C
     with Torchrun(arguments, recording("restarts", shared_cluster.address)) as job:
         first = wait_for_steps(shared_cluster, "restarts")
         os.kill(job.pid(0), signal.SIGKILL)
-        back = shared_cluster.wait_for_report(
+        shared_cluster.wait_for_report(
             "restarts", lambda report: report["generation"] != first["generation"] and report["complete"], START_S
         )
-        # The library handles SIGTERM from 3 s after a job is opened.
-        shared_cluster.wait_for_report("restarts", lambda report: report["window"] > back["window"] + 4)
     shared_cluster.wait_for_report("restarts", lambda report: any(each.get("terminated") for each in report["missing"]))

@@ -10,7 +10,7 @@
 #include "base/error.hpp"
 #include "base/fork_gate.hpp"
 #include "base/limits.hpp"
-#include "client/process/termination.hpp"
+#include "client/process/blocked_signals.hpp"
 #include "segment/names.hpp"
 #include "wire/address.hpp"
 
@@ -21,6 +21,7 @@ constexpr std::uint32_t kLeastRingEvents = 16, kLargestRingEvents = 1U << 24U;
 constexpr Nanos kTellUndeliveredAfter = 10 * kSecond;
 constexpr Nanos kWindDown = 50 * kMillisecond;  // of a close's time, for the shipper's last round
 constexpr Nanos kWatchProcessEvery = kSecond;
+constexpr std::chrono::milliseconds kWillLastsForEachLife{5}, kWillLastsAtMost{1000};  // as making one takes time
 constexpr Nanos kLatestPacedStart = 4'000'000'000 * kSecond;
 
 std::string text(const char* given) { return given == nullptr ? "" : given; }
@@ -56,22 +57,6 @@ std::optional<wire::Credentials> credentials_of(const holdup_options& options) {
   return loaded;
 }
 
-// A thread that starts meanwhile inherits the mask, so it never takes a signal that is meant for the job.
-class BlockedSignals {
- public:
-  BlockedSignals() {
-    sigset_t all;
-    sigfillset(&all);
-    pthread_sigmask(SIG_SETMASK, &all, &before_);
-  }
-  BlockedSignals(const BlockedSignals&) = delete;
-  ~BlockedSignals() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
-  const sigset_t& before() const { return before_; }
-
- private:
-  sigset_t before_{};
-};
-
 }  // namespace
 
 wire::LifeState state_after(Exit exit) {
@@ -87,6 +72,7 @@ Job::Job(const holdup_options& options, std::optional<wire::Credentials> credent
       paced_(options.paced_from_ns != 0),
       notices_("events of job '" + text(options.job) + "' are not delivered", options.quiet != 0),
       operator_notices_("job '" + text(options.job) + "'", options.quiet != 0),
+      credentials_directory_(credentials ? credentials->authority.parent_path().string() : ""),
       uses_tls_(credentials.has_value()),
       runtime_(std::move(credentials)),
       shipper_(runtime_.loop(), runtime_.network(), roster_, shipper_options(options)) {
@@ -134,10 +120,13 @@ void Job::withdraw_closed_ends(std::chrono::milliseconds patience) {
 void Job::start_thread() {
   const BlockedSignals blocked;
   opener_signals_ = blocked.before();
-  const auto work = [this, awaited = std::make_shared<AwaitedAtTermination>()]() mutable {
-    const auto until_done = std::move(awaited);
+  if (!paced_) witness_.start();
+  const auto work = [this] {
     const fork_gate::Inside inside;
+    witness_.begin_watch();
     ship();
+    witness_.dismiss();
+    if (muted_) thread_->join_by({});  // which detaches it, as an exit joins none
   };
   thread_->start(work, [kept = shared_from_this(), uses_tls = uses_tls_]() mutable {
     const fork_gate::Inside inside;
@@ -153,9 +142,8 @@ Shipper::Options Job::shipper_options(const holdup_options& options) {
                           options.paced_from_ns};
   result.courier.version = segment::clean_end(from_environment("HOLDUP_VERSION", ""), kMaxVersionBytes);
   result.courier.on_refusal = [this](const std::string& reason) { notices_.tell(reason, reason); };
-  result.before_round = [this] {
-    if (is_terminating()) begin_exit(Clock::now() + kTerminationPatience, Exit::termination);
-  };
+  result.before_round = [this] { openings_seen_ = witness_.openings(); };
+  result.after_round = [this](Courier& courier, Nanos present) { renew_will(courier, present); };
   if (options.on_acknowledged != nullptr) {
     result.on_acknowledged = [this, tell = options.on_acknowledged,
                               context = options.context](const segment::Header& header) {
@@ -175,7 +163,7 @@ void Job::ship() try {
   pthread_setname_np(pthread_self(), kShipperName);
   runtime_.loop().after(kTellUndeliveredAfter, [this] { tell_if_undelivered(); });
   watch_process();
-  runtime_.run();
+  runtime_.run([this] { finish_if_asked(); });
   tell_what_is_left();
 } catch (const std::exception& error) {
   try {
@@ -206,7 +194,6 @@ void Job::tell_what_is_left() {
 // A process whose main thread has called pthread_exit exits, with 0, when its last thread returns.
 void Job::watch_process() {
   runtime_.loop().after(until_beat(runtime_.loop(), kWatchProcessEvery - kBeat), [this] {
-    if (Clock::now() - opened_at_ >= kWatchForTerminationAfter) watch_for_termination();
     if (!only_shippers_are_left()) return watch_process();
     pthread_sigmask(SIG_SETMASK, &opener_signals_, nullptr);
     begin_exit(Clock::now() + kExitPatience, Exit::success);
@@ -216,12 +203,22 @@ void Job::watch_process() {
 void Job::begin_finish(Deadline due, Exit exit) {
   if (finishing_.exchange(true)) return;
   const Nanos left = std::max<Nanos>(std::chrono::nanoseconds(due - Clock::now()).count(), 0);
-  const Shipper::Finish finish{roster_.clock().now(), left - std::min(left / 10, kWindDown), state_after(exit)};
-  try {
-    runtime_.loop().post([finish, this] { shipper_.finish(finish, [this] { runtime_.stop(); }); });
-  } catch (const std::bad_alloc&) {
-    runtime_.stop();
-  }
+  finish_ = {roster_.clock().now(), left - std::min(left / 10, kWindDown), state_after(exit)};
+  finish_is_due_ = true;
+  runtime_.step_aside();
+}
+
+void Job::finish_if_asked() {
+  if (finish_is_due_.exchange(false)) shipper_.finish(finish_, [this] { runtime_.stop(); });
+}
+
+void Job::renew_will(Courier& courier, Nanos present) {
+  if (!witness_ || !courier.knows_clock() || courier.source_id() == 0 || Clock::now() < will_due_) return;
+  Will will{.job = settings_.job(), .credentials = credentials_directory_, .openings = openings_seen_};
+  for (const auto& [address, health] : courier.directory().peers()) will.peers.push_back(address);
+  will.speak_for(courier.sources().all().back(), present);
+  witness_.entrust(will);
+  will_due_ = Clock::now() + std::min(kWillLastsForEachLife * std::ssize(will.goodbye.lives), kWillLastsAtMost);
 }
 
 void Job::begin_exit(Deadline due, Exit exit) {
@@ -234,23 +231,25 @@ void Job::await_handshakes(Deadline due) {
   if (uses_tls_ && !paced_ && !finishing_ && roster_.counters().acknowledged == 0) await_delivery(due);
 }
 
-void Job::await_stop(Deadline due) { thread_->join_by(due); }
+void Job::await_stop(Deadline due) { thread_->await_cleaning(due); }
 
 // Neither the last events' cutting nor the freeing of large buffers may keep the caller past its time, so the thread
 // does both.
 void Job::close(Nanos patience, holdup_counters* counters) {
   const Deadline due = Clock::now() + std::chrono::nanoseconds(patience);
   const ForkPutOff put_off;
-  const auto finish_at_exit = [this, due] {
-    begin_exit(due, exit_under_way());
-    await_stop(due);
+  const auto finish_at_exit = [](void* given, Nanos time) {
+    Job& job = *static_cast<Job*>(given);
+    const Deadline by{Clock::duration(time)};
+    job.begin_exit(by, exit_under_way());
+    job.await_stop(by);
   };
-  if (put_off_for_exit_status(finish_at_exit)) {
+  if (put_off_for_exit_status({finish_at_exit, this, due.time_since_epoch().count()})) {
     if (counters != nullptr) await_delivery(due);
     return take_leave(counters);
   }
   if (exit_under_way() != Exit::none) {
-    finish_at_exit();
+    finish_at_exit(this, due.time_since_epoch().count());
     return take_leave(counters);
   }
   pass_on_doubts();
@@ -287,7 +286,7 @@ void Job::take_leave(holdup_counters* counters) {
 void Job::await_delivery(Deadline deadline) {
   const auto awaited = [this, recorded = roster_.counters().recorded] {
     const holdup_counters now = roster_.counters();
-    return now.recorded - now.buffered < recorded && roster_.problem().empty();
+    return now.recorded - now.buffered < recorded && !roster_.has_problem();
   };
   while (awaited() && Clock::now() < deadline) {
     std::this_thread::sleep_for(std::chrono::milliseconds(1));

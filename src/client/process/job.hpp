@@ -10,6 +10,7 @@
 #include "client/process/notices.hpp"
 #include "client/process/process_hooks.hpp"
 #include "client/process/shipper_thread.hpp"
+#include "client/process/witness.hpp"
 #include "client/shipper.hpp"
 #include "wire/runtime.hpp"
 
@@ -41,7 +42,8 @@ class Job : public std::enable_shared_from_this<Job> {
   static void withdraw_closed_ends(std::chrono::milliseconds patience);
 
   // The process is exiting, and its other threads may still be recording. Unless that is a success, the open workers
-  // get no end, so that the reports show them missing.
+  // get no end, so that the reports show them missing. These three neither take nor free memory, as a signal's handler
+  // may have called exit.
   void begin_exit(Deadline due, Exit exit);
   // With TLS, until it has connections to holders, as shown by a first delivery.
   void await_handshakes(Deadline due);
@@ -61,6 +63,8 @@ class Job : public std::enable_shared_from_this<Job> {
   static Job* open_checked(const holdup_options& options);
   void start_thread();
   void begin_finish(Deadline due, Exit exit);
+  void finish_if_asked();
+  void renew_will(Courier& courier, Nanos present);
   void pass_on_doubts();
   void take_leave(holdup_counters* counters);
   void await_delivery(Deadline deadline);
@@ -74,16 +78,21 @@ class Job : public std::enable_shared_from_this<Job> {
   Roster roster_;
   const JobSettings settings_;
   const pid_t process_;
-  const Clock::time_point opened_at_ = Clock::now();
   const bool paced_;
   Notices notices_;           // belongs to the shipper's thread
   Notices operator_notices_;  // belongs to the thread that sets the next
   std::atomic<bool> told_of_operators_{false};
   std::atomic<bool> finishing_{false};
+  Shipper::Finish finish_;  // the thread that sets the last writes it, and then sets the next
+  std::atomic<bool> finish_is_due_{false};
   std::atomic<bool> muted_{false}, closed_{false};  // after either, the context of `on_acknowledged` may be gone
   std::recursive_mutex telling_;                    // held during that callback
   sigset_t opener_signals_{};
+  const std::string credentials_directory_;
   const bool uses_tls_;
+  Witness witness_;
+  std::uint64_t openings_seen_ = 0;  // this and the next belong to the shipper's thread
+  Deadline will_due_;
   wire::Runtime runtime_;
   Shipper shipper_;
   const std::shared_ptr<ShipperThread> thread_ = std::make_shared<ShipperThread>();

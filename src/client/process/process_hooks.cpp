@@ -1,9 +1,7 @@
 #include "client/process/process_hooks.hpp"
 
-#include <dlfcn.h>
 #include <openssl/ssl.h>
 #include <pthread.h>
-#include <unwind.h>
 
 #include <csignal>
 #include <cstdlib>
@@ -11,8 +9,8 @@
 #include <set>
 
 #include "base/fork_gate.hpp"
+#include "client/process/exit_detector.hpp"
 #include "client/process/job.hpp"
-#include "client/process/termination.hpp"
 #include "client/vitals/kernel_file.hpp"
 
 // What pthread_atfork calls. With no owner, exit cannot remove the handlers in the middle of another thread's fork.
@@ -26,7 +24,6 @@ using Clock = std::chrono::steady_clock;
 
 constexpr std::chrono::seconds kLongestForkWait{2};
 constexpr int kTerminatedStatus = 128 + SIGTERM;
-constexpr int kDeepestExit = 128;              // frames
 constexpr std::size_t kThreadsAfterName = 17;  // a place in /proc/self/stat
 
 // Nothing here is destroyed, since a job may be closed by the destructor of a static object. Nor is anything set up
@@ -36,26 +33,35 @@ std::set<Job*>*open_jobs = nullptr, *parents_jobs = nullptr;
 std::atomic<Exit> exit_seen{Exit::none};
 std::atomic<Clock::duration> exit_patience{Job::kExitPatience};  // that is left
 std::atomic<int> cleaning_up{0};
-std::vector<std::function<void()>>* awaiting_status = nullptr;  // belongs to the thread that exits
+// These belong to the thread that exits. A worker or job that finds no room stays open, and the status decides that
+// too.
+std::array<ExitAction, 256> awaiting_status;
+std::size_t awaiting_count = 0;
 
 // The caller may be a signal's handler, and have interrupted the thread that holds the lock.
 template <class Visit>
-void for_each_job(Clock::time_point deadline, Visit visit) try {
+void with_open_jobs(Clock::time_point deadline, Visit visit) {
   std::unique_lock lock(jobs_mutex, std::defer_lock);
   while (!lock.try_lock()) {
     if (Clock::now() > deadline) return;
     std::this_thread::yield();
   }
-  if (open_jobs == nullptr) return;
-  for (Job* job : *open_jobs) visit(*job);
-} catch (const std::bad_alloc&) {  // the rest are left as in a crash
+  if (open_jobs != nullptr) visit(*open_jobs);
 }
 
-std::vector<std::shared_ptr<Job>> hold_jobs(Clock::time_point deadline) {
-  std::vector<std::shared_ptr<Job>> jobs;
-  for_each_job(deadline, [&](Job& job) { jobs.push_back(job.weak_from_this().lock()); });
-  std::erase(jobs, nullptr);
-  return jobs;
+// The lock is not held during a visit, which may wait.
+template <class Visit>
+void for_each_job(Clock::time_point deadline, Visit visit) {
+  for (Job* last = nullptr;;) {
+    std::shared_ptr<Job> held;
+    with_open_jobs(deadline, [&](const std::set<Job*>& jobs) {
+      for (auto next = jobs.upper_bound(last); !held && next != jobs.end(); ++next)
+        held = (*next)->weak_from_this().lock();
+    });
+    if (!held) return;
+    visit(*held);
+    last = held.get();
+  }
 }
 
 // A program that used OpenSSL first has it shut down later in the exit. Connections last, but none can be made then.
@@ -64,7 +70,7 @@ void do_what_needs_handshakes() {
   const Exit exit = exit_seen;
   const std::vector<Job*> reopened = exit == Exit::success ? std::vector<Job*>() : Job::reopen_closed(exit);
   for (Job* job : reopened) job->begin_exit(deadline, exit);
-  for (const auto& job : hold_jobs(deadline)) job->await_handshakes(deadline);
+  for_each_job(deadline, [&](Job& job) { job.await_handshakes(deadline); });
   for (Job* job : reopened) job->await_stop(deadline);
   exit_patience = std::max<Clock::duration>(deadline - Clock::now(), {});
 }
@@ -72,35 +78,16 @@ void do_what_needs_handshakes() {
 void note_exit(int status, void* /*unused*/) {
   const Exit exit = status == 0 ? Exit::success : status == kTerminatedStatus ? Exit::termination : Exit::failure;
   if (exit_seen.exchange(exit) == Exit::none) do_what_needs_handshakes();
-  const std::unique_ptr<std::vector<std::function<void()>>> actions(std::exchange(awaiting_status, nullptr));
-  if (!actions) return;
-  for (const auto& action : *actions) action();
+  for (const ExitAction& action : std::span(awaiting_status).first(std::exchange(awaiting_count, 0))) {
+    action.call(action.object, action.time);
+  }
 }
 
-// A program's own `exit` may be only a stub that jumps there.
-const void* const kExit = dlsym(RTLD_NEXT, "exit");
-
-bool is_called_from_exit() {
-  struct Search {
-    int frames_left = kDeepestExit;
-    bool found = false;
-  } search;
-  const auto visit = [](_Unwind_Context* frame, void* given) {
-    auto& [frames_left, found] = *static_cast<Search*>(given);
-    found = kExit != nullptr && _Unwind_GetRegionStart(frame) == reinterpret_cast<std::uintptr_t>(kExit);
-    return found || --frames_left == 0 ? _URC_END_OF_STACK : _URC_NO_REASON;
-  };
-  _Unwind_Backtrace(visit, &search);
-  return search.found;
-}
-
-void finish_jobs() try {
+void finish_jobs() {
   const auto deadline = Clock::now() + exit_patience.load();
-  const std::vector<std::shared_ptr<Job>> jobs = hold_jobs(deadline);
-  for (const auto& job : jobs) job->begin_exit(deadline, exit_seen);
-  for (const auto& job : jobs) job->await_stop(deadline);
+  for_each_job(deadline, [&](Job& job) { job.begin_exit(deadline, exit_seen); });
+  for_each_job(deadline, [&](Job& job) { job.await_stop(deadline); });
   while (cleaning_up > 0 && Clock::now() < deadline) std::this_thread::sleep_for(std::chrono::microseconds(100));
-} catch (const std::exception&) {  // out of memory: the workers are reported as silent
 }
 
 // The handlers are registered twice, and the first to run acts. The program's allocator may be locked meanwhile, so
@@ -110,7 +97,9 @@ thread_local bool is_forking = false;
 void before_fork() {
   if (std::exchange(is_forking, true)) return;
   const auto deadline = Clock::now() + kLongestForkWait;
-  const auto summon = [&] { for_each_job(deadline, [](Job& job) { job.step_aside(); }); };
+  const auto summon = [&] {
+    with_open_jobs(deadline, [](const auto& jobs) { std::ranges::for_each(jobs, &Job::step_aside); });
+  };
   fork_gate::shut(summon, deadline);
 }
 
@@ -125,9 +114,8 @@ void after_fork_in_child() {
   std::construct_at(&jobs_mutex);
   exit_seen = Exit::none;
   exit_patience = Job::kExitPatience;
-  awaiting_status = nullptr;
+  awaiting_count = 0;
   cleaning_up = 0;
-  stop_watching_for_termination();
   if (open_jobs != nullptr) parents_jobs->merge(*open_jobs);
 }
 
@@ -183,14 +171,11 @@ CleaningUp::~CleaningUp() { --cleaning_up; }
 
 Exit exit_under_way() { return exit_seen.load(std::memory_order_relaxed); }
 
-bool put_off_for_exit_status(std::function<void()> action) try {
+bool put_off_for_exit_status(ExitAction action) {
   if (exit_under_way() != Exit::none || !is_called_from_exit()) return false;
-  if (awaiting_status == nullptr) awaiting_status = new std::vector<std::function<void()>>;
-  awaiting_status->push_back(std::move(action));
-  on_exit(note_exit, nullptr);
+  if (awaiting_count == 0) on_exit(note_exit, nullptr);
+  if (awaiting_count < awaiting_status.size()) awaiting_status[awaiting_count++] = action;
   return true;
-} catch (const std::bad_alloc&) {
-  return false;
 }
 
 // A look-up's thread inherits its shipper's name.

@@ -1,7 +1,11 @@
 // What the open jobs do when their process exits or forks.
+//
+// A signal's handler may call exit while its thread is inside the allocator. So the exiting thread neither takes nor
+// frees memory here, and waits for the jobs' threads only until a deadline. The exception is opening a closed job
+// again.
 #pragma once
 
-#include <functional>
+#include <cstdint>
 
 namespace holdup::client {
 
@@ -39,9 +43,14 @@ struct CleaningUp {
 
 enum class Exit { none, success, failure, termination };  // the last has the status of a death by SIGTERM
 Exit exit_under_way();
+struct ExitAction {
+  void (*call)(void* object, std::int64_t time);
+  void* object;
+  std::int64_t time;
+};
 // Exit first runs the destructors of thread-local objects, and the handlers that are newer than the first job, and only
 // then tells its status. In those this returns true, and `action` is called as soon as the status is known.
-bool put_off_for_exit_status(std::function<void()> action);
+bool put_off_for_exit_status(ExitAction action);
 
 // Whether main has called pthread_exit, and every other thread of the program's own has finished.
 bool only_shippers_are_left();

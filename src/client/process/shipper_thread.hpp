@@ -21,6 +21,7 @@ class ShipperThread : public std::enable_shared_from_this<ShipperThread> {
   [[nodiscard]] std::unique_lock<std::mutex> hold() { return std::unique_lock(held_); }
   // On the thread itself these return at once.
   void await_work(Deadline deadline) const { comes_by(worked_, deadline); }
+  void await_cleaning(Deadline deadline) const { comes_by(cleaned_, deadline); }
   void join_by(Deadline deadline);
 
  private:

@@ -21,6 +21,7 @@ struct Worker;
 
 struct Doubt {
   using Clock = std::chrono::steady_clock;
+  static constexpr std::chrono::seconds kLasts{5};
   struct Named {
     wire::Life life;
     std::atomic<bool> known{false};  // set once, after `life`
@@ -29,7 +30,7 @@ struct Doubt {
   // Whether an exit that is known now, and gives lives that state, concerns this one and may have been under way then.
   bool is_revised_to(wire::LifeState state) const {
     const wire::LifeState next = has_failed ? wire::LifeState::terminated : wire::LifeState::failed;
-    return state == next && Clock::now() - since <= std::chrono::seconds(5);
+    return state == next && Clock::now() - since <= kLasts;
   }
 
   bool has_failed = false;

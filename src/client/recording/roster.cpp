@@ -139,6 +139,7 @@ holdup_counters Roster::counters() const {
 void Roster::set_problem(const std::string& problem) {
   const std::scoped_lock lock(mutex_);
   problem_ = problem;
+  has_problem_ = !problem.empty();
 }
 
 std::string Roster::problem() const {

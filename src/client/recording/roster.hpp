@@ -53,6 +53,7 @@ class Roster {
   holdup_counters counters() const;
   void set_problem(const std::string& problem);
   std::string problem() const;
+  bool has_problem() const { return has_problem_; }
 
   LocalClock& clock() { return clock_; }
 
@@ -80,6 +81,7 @@ class Roster {
   Arrivals arrivals_;
   holdup_counters retired_{};
   std::string problem_;
+  std::atomic<bool> has_problem_{false};
 };
 
 }  // namespace holdup::client

@@ -1,0 +1,56 @@
+// `exit` never returns, so a return address within it is on a stack only while that thread exits. Looking for one needs
+// no unwinding, which crashes on a coroutine's stack.
+#include "client/process/exit_detector.hpp"
+
+#include <dlfcn.h>
+#include <link.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <span>
+
+namespace holdup::client {
+namespace {
+
+constexpr std::size_t kDeepestExitBytes = 32768;
+constexpr std::uintptr_t kAddressBits = ~std::uintptr_t{0} >> 16U;  // AArch64 may sign a return address in the rest
+
+class FunctionCode {
+ public:
+  explicit FunctionCode(const void* start) : start_(reinterpret_cast<std::uintptr_t>(start)) {
+    Dl_info info;
+    void* symbol = nullptr;
+    if (dladdr1(start, &info, &symbol, RTLD_DL_SYMENT) != 0 && symbol != nullptr) {
+      size_ = static_cast<ElfW(Sym)*>(symbol)->st_size;
+    }
+  }
+  bool has_return_address(std::uintptr_t word) const { return (word & kAddressBits) - start_ - 1 < size_; }
+
+ private:
+  std::uintptr_t start_, size_ = 0;
+};
+
+// A program's own `exit` may be only a stub that jumps there.
+const FunctionCode kExit(dlsym(RTLD_NEXT, "exit"));
+
+}  // namespace
+
+bool is_called_from_exit() {
+  std::array<std::uintptr_t, 256> words{};
+  char* const frame = static_cast<char*>(__builtin_frame_address(0));
+  const pid_t thread = gettid();
+  for (std::size_t offset = 0; offset < kDeepestExitBytes; offset += sizeof words) {
+    // Nothing says where the stack ends, so the kernel is left to read it.
+    const iovec to{words.data(), sizeof words}, from{frame + offset, sizeof words};
+    const std::size_t bytes = std::max<ssize_t>(process_vm_readv(thread, &to, 1, &from, 1, 0), 0);
+    const auto is_in_exit = [](std::uintptr_t word) { return kExit.has_return_address(word); };
+    if (std::ranges::any_of(std::span(words).first(bytes / sizeof(std::uintptr_t)), is_in_exit)) return true;
+    if (bytes < sizeof words) break;
+  }
+  return false;
+}
+
+}  // namespace holdup::client

@@ -1,0 +1,34 @@
+// What a job handle shares with its witness.
+#pragma once
+
+#include <pthread.h>
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+
+#include "base/units.hpp"
+
+namespace holdup::client {
+
+inline constexpr const char* kWitnessName = "holdup-witness";
+// The descriptors with which a witness starts: the box, and the job's /proc/PID/stat.
+inline constexpr int kBoxDescriptor = 3, kStatDescriptor = 4;
+
+// Shared memory, which begins as zeros. Only the pages that are written take room.
+struct WillBox {
+  struct Copy {
+    std::size_t size;
+    std::array<char, 4 * kMiB> packed;
+  };
+
+  // A robust mutex, which the shipper holds while it works. The kernel so wakes the witness as the process begins to
+  // die, which is before a parent can collect its status.
+  pthread_mutex_t shipping;
+  std::atomic<bool> was_locked;
+  std::atomic<std::uint64_t> openings;  // of workers
+  std::atomic<std::uint64_t> wills;     // the last is in `copies[wills % 2]`, whenever the process dies
+  std::array<Copy, 2> copies;
+};
+
+}  // namespace holdup::client
