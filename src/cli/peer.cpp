@@ -15,6 +15,7 @@
 #include "cli/peer_backend.hpp"
 #include "cli/peer_memory.hpp"
 #include "ledger/identity.hpp"
+#include "store/segment_log.hpp"
 #include "wire/address.hpp"
 #include "wire/runtime.hpp"
 
@@ -88,6 +89,7 @@ bool run_boot(const Options& options, const MemoryBudget& memory) {
   store::SegmentStore segments(
       *segment_disk, options.segment_bytes,
       {memory.segment_index / store::SegmentStore::Memory::kBytesPerSegment, memory.recent_segments});
+  store::mark_version(*segment_disk, store::kSegmentFiles);  // every release looks there first
   store::ReportStore reports(*report_disk, options.reports);
 
   wire::Runtime runtime(credentials);

@@ -21,7 +21,10 @@ struct FileName {
   auto operator<=>(const FileName&) const = default;
 };
 
-// The files of this kind, in order. Throws Error if one is of another version.
-std::vector<FileName> list_files(const Disk& disk, const FileKind& kind);
+// The files of this kind, in order. Those of an earlier version, which this build reads too, are renamed first, so that
+// an earlier release refuses them. Throws Error, and changes nothing, if one is of a later version.
+std::vector<FileName> adopt_files(Disk& disk, const FileKind& kind);
+// Leaves an empty file, by which an earlier release refuses the directory even if it has no other of that kind.
+void mark_version(Disk& disk, const FileKind& kind);
 
 }  // namespace holdup::store

@@ -16,7 +16,7 @@ std::string proposal_file(std::uint64_t number) { return FileName{"log", number}
 }  // namespace
 
 ProposalLog::ProposalLog(Disk& disk) : disk_(disk) {
-  for (const FileName& name : list_files(disk, kProposalFiles)) number_ = earlier_.emplace_back(name.number);
+  for (const FileName& name : adopt_files(disk, kProposalFiles)) number_ = earlier_.emplace_back(name.number);
 }
 
 std::vector<Proposal> ProposalLog::recover(FileNumber number) {

@@ -143,11 +143,11 @@ ReportStore::Surplus surplus_of(const Jobs& held, std::uint64_t bytes, ReportSto
 struct ReportStore::Impl {
   Impl(Disk& given, Retention kept) : disk(given), retention(kept) {
     std::map<std::string, std::deque<Chunk>> groups;
-    for (const FileName& name : list_files(disk, kReportFiles)) {
+    for (const FileName& name : adopt_files(disk, kReportFiles)) {
       groups[name.group].push_back({static_cast<WindowId>(name.number), disk.open(name.text(kReportFiles))->size()});
     }
     for (auto& [group, chunks] : groups) recover(group, std::move(chunks));
-    aside = list_files(disk, kAsideFiles);
+    aside = adopt_files(disk, kAsideFiles);
   }
 
   // Takes these chunks as a job's, up to the last sound report in them. What follows that was torn by a crash.

@@ -149,7 +149,7 @@ SegmentLog::SegmentLog(Disk& disk, std::uint64_t number)
     : disk_(disk), number_(number), file_(disk.open(log_name(number), Access::direct)), file_bytes_(file_->size()) {}
 
 std::vector<std::uint64_t> SegmentLog::find_all(Disk& disk) {
-  const std::vector<FileName> names = list_files(disk, kSegmentFiles);
+  const std::vector<FileName> names = adopt_files(disk, kSegmentFiles);
   std::vector<std::uint64_t> numbers;
   for (const FileName& name : names) {
     if (name.group == "log") numbers.push_back(name.number);
@@ -193,17 +193,22 @@ bool SegmentLog::bears_out(std::span<const LogEntry> index) const {
 SegmentLog::Recovered SegmentLog::search() const {
   std::vector<LogEntry> found;
   ReadAhead file(*file_, file_bytes_);
+  bool understood = true;
   for (std::uint64_t offset = 0; offset < file_bytes_;) {
     const std::uint64_t claimed = claimed_table_bytes(file.at(offset, sizeof(TableHeader)));
     std::uint64_t next = offset + kBlockBytes;
     for (const LogEntry& entry : decode_table(file.at(offset, claimed), number_, offset)) {
-      if (!entry.matches(file.at(entry.offset, entry.size))) continue;
+      const std::string_view bytes = file.at(entry.offset, entry.size);
+      if (!entry.matches(bytes)) {
+        understood = understood && !segment::has_checksum(bytes, entry.checksum);
+        continue;
+      }
       found.push_back(entry);
       next = std::max(next, whole_blocks(entry.offset + entry.size));
     }
     offset = next;
   }
-  return {std::move(found), !file.missed()};
+  return {std::move(found), understood && !file.missed()};
 }
 
 void SegmentLog::write(LogBatch& batch) {

@@ -24,7 +24,8 @@
 
 namespace holdup::store {
 
-inline constexpr FileKind kSegmentFiles{"segments", 1};
+inline constexpr FileKind kSegmentFiles{"segments", 2};
+static_assert(segment::kVersion == 3, "a new version of segments needs a new version of their files");
 
 // Where a segment is. These are the bytes of a table's entry, little-endian.
 struct LogEntry {
@@ -61,7 +62,7 @@ class SegmentLog {
  public:
   struct Recovered {
     std::vector<LogEntry> entries;
-    bool whole = true;  // false if a read failed, so that there may be more
+    bool whole = true;  // false if a read failed, or a whole segment was not understood, so there may be more
   };
 
   // Opens or creates the file.

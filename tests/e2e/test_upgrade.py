@@ -62,6 +62,20 @@ def stored(peer: Peer, job: str, scratch: Path) -> list[object]:
     return [read("reports"), events(""), {pin: events(pin) for pin in pins}]
 
 
+def assert_refused_untouched(peer: Peer, old: Path) -> None:
+    """Stops the peer, and tries an earlier release on its directory."""
+
+    def files() -> dict[Path, tuple[int, int]]:
+        kept = (path for path in peer.directory.rglob("*") if path.is_file() and "ledger" not in path.parts)
+        return {path: (path.stat().st_size, path.stat().st_mtime_ns) for path in kept}
+
+    peer.kill()
+    before = files()
+    refused = subprocess.run([old, *peer.argv[1:]], capture_output=True, text=True, timeout=30)
+    assert refused.returncode != 0 and "in format version" in refused.stderr, refused.stderr
+    assert files() == before
+
+
 @pytest.mark.parametrize("release", RELEASES)
 def test_what_a_release_stored_outlives_a_crash_an_upgrade_and_a_lost_disk(release: str, tmp_path: Path) -> None:
     old = program_of(release)
@@ -103,6 +117,10 @@ def test_what_a_release_stored_outlives_a_crash_an_upgrade_and_a_lost_disk(relea
         assert all(later["previous"] == earlier["digest"] for earlier, later in zip(reports, reports[1:]))
         assert not any(report["complete"] and report["events"] == 0 for report in reports[len(published) :])
 
+        for peer in cluster.peers:
+            assert_refused_untouched(peer, old)
+        for peer in cluster.peers[1:]:
+            peer.restart()
         first.restart(wipe=True)
         wait_healthy(cluster)
         cluster.peers[1].kill()

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "base/hash.hpp"
+#include "base/raw.hpp"
 #include "sim/parts/disk.hpp"
 #include "store/samples.hpp"
 
@@ -538,8 +540,31 @@ TEST_F(Segments, DoesNotListWhatALogFromABackupLacks) {
 }
 
 TEST_F(Segments, RefusesANewerFormatByName) {
-  disk.open("segments-v2-log-000000000001");
-  EXPECT_THAT([&] { reopen(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("format version 2")));
+  disk.open("segments-v3-log-000000000001");
+  EXPECT_THAT([&] { reopen(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("format version 3")));
+}
+
+// An earlier release would take the segments that it cannot read for torn.
+TEST_F(Segments, RenamesTheFilesOfAnEarlierVersion) {
+  ASSERT_EQ(append(1), Appended::synced);
+  reopen();
+  for (const std::string& name : disk.list()) disk.rename(name, "segments-v1" + name.substr(name.find('-', 10)));
+  reopen();
+  EXPECT_THAT(disk.list(), testing::Each(testing::StartsWith("segments-v2-")));
+  EXPECT_TRUE(holds(*store, item(1, 0)));
+}
+
+TEST_F(Segments, KeepsALogOfWholeSegmentsThatItCannotRead) {
+  SegmentStore::Item newer = item(1, 0);
+  std::string bytes(newer.bytes.view().substr(0, newer.bytes.size() - sizeof newer.header.checksum));
+  bytes[3] = segment::kVersion + 1;
+  newer.header.checksum = hash(bytes);
+  newer.bytes = Blob(bytes.append(raw_bytes(newer.header.checksum)));
+  ASSERT_EQ(store->append({&newer, 1}), Appended::synced);
+  const std::string log = disk.list().at(0), written = disk.image().at(log);
+  reopen();
+  EXPECT_TRUE(store->list(kStream, 1).blind);
+  EXPECT_TRUE(disk.open(log)->read(0, written.size()).view() == written);
 }
 
 // What was synced, or listed after a restart, outlives every later crash, failed sync and power cut.
