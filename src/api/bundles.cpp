@@ -79,14 +79,14 @@ SliceId reach_of(Backend& backend, const std::string& job, Windows range, Keep k
   return reach;
 }
 
-// The first slice that a bundle needs. A window that went on without given-up peers looks back at nothing, but those
-// after it may.
+// The first slice that a bundle needs. A window that was not analysed, or went on without given-up peers, looks back at
+// nothing, but those after it may.
 SliceId horizon_of(Backend& backend, const store::Published& first, WindowId last) {
   const auto own_horizon = [&](const store::Published& report) {
     return first_slice(std::max(backend.spec_of(report).earliest, report.window - analysis::kHorizonWindows));
   };
   SliceId from = own_horizon(first);
-  if (!backend.spec_of(first).given_up) return from;
+  if (from == first_slice(first.window - analysis::kHorizonWindows)) return from;
   for (const store::Published& report : backend.reports().read(first.job, first.window, analysis::kHorizonWindows)) {
     if (report.window <= last) from = std::min(from, std::max(report.reach, own_horizon(report)));
   }
@@ -149,7 +149,8 @@ void export_bundle(Backend& backend, const std::string& job, Windows range, trac
 bool can_export(Backend& backend, const std::string& job, Windows range, SliceId slice) {
   const auto coverage = [&](const store::Published& report, SliceId from) {
     peer::Coverage found = backend.coverage(report, from);
-    if (!found.whole && found.alone) throw Refusal(Code::unavailable, "this peer cannot reach the events of any other");
+    if (!found.whole && found.out_of_reach)
+      throw Refusal(Code::unavailable, "this peer cannot reach those that may have the events");
     return found;
   };
   try {

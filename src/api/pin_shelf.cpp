@@ -72,7 +72,7 @@ bool PinShelf::covers(const PinId& id) const {
 }
 
 std::vector<PinId> PinShelf::surplus(const std::optional<Pin>& added) const {
-  if (bytes_ + (added ? added->bytes : 0) <= budget_bytes_) return {};
+  if (has_room_for(added ? added->bytes : 0)) return {};
   PinShelf after = *this;
   if (added) after.put(*added);
   std::vector<Pin> pins = oldest_first(after.pins_);
@@ -95,7 +95,8 @@ bool PinShelf::would_keep(const Pin& pin) const {
   return pin.bytes <= budget_bytes_ && std::ranges::count(surplus(pin), pin.id) == 0;
 }
 
-std::vector<PinCopy> plan_pin_copies(std::vector<PeerShelf> peers, const cluster::Redundancy& redundancy) {
+std::vector<PinCopy> plan_pin_copies(std::vector<PeerShelf> peers, const cluster::Redundancy& redundancy,
+                                     bool may_evict) {
   std::vector<PinCopy> plan;
   std::set<std::pair<const PeerShelf*, std::uint64_t>> full;  // peers with no room for a job's older pins
   std::set<PinId> so_far;
@@ -108,7 +109,7 @@ std::vector<PinCopy> plan_pin_copies(std::vector<PeerShelf> peers, const cluster
       if (!peer.staying) continue;
       if (peer.shelf.covers(pin.id)) {
         keepers.push_back(peer.peer);
-      } else if (pin.bytes <= peer.shelf.budget_bytes()) {
+      } else if (may_evict ? pin.bytes <= peer.shelf.budget_bytes() : peer.shelf.has_room_for(pin.bytes)) {
         targets.push_back(&peer);
       }
     }

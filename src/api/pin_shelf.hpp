@@ -45,6 +45,7 @@ class PinShelf {
   // What must go for the rest to fit, were `added` among them: the oldest of the job that has the most, so a job that
   // flaps cannot push out another's evidence. The newest of all stays.
   std::vector<PinId> surplus(const std::optional<Pin>& added) const;
+  bool has_room_for(std::uint64_t bytes) const { return bytes_ + bytes <= budget_bytes_; }
   // Whether the pin would not be evicted as soon as it was added.
   bool would_keep(const Pin& pin) const;
 
@@ -69,7 +70,8 @@ struct PinCopy {
 
 // The copies that would put every pin on enough peers that stay, as far as those peers' quotas would keep it. Pins rank
 // by their bytes and those of their job's later ones, and a copy evicts only what ranks after it, so that copying comes
-// to an end. Peers that see the same shelves make the same plan.
-std::vector<PinCopy> plan_pin_copies(std::vector<PeerShelf> peers, const cluster::Redundancy& redundancy = {});
+// to an end. Peers that see the same shelves make the same plan. Unless it `may_evict`, a copy takes only free room.
+std::vector<PinCopy> plan_pin_copies(std::vector<PeerShelf> peers, const cluster::Redundancy& redundancy = {},
+                                     bool may_evict = true);
 
 }  // namespace holdup::api

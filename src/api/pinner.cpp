@@ -10,6 +10,7 @@
 #include "api/remote_pins.hpp"
 #include "api/words.hpp"
 #include "base/hash.hpp"
+#include "peer/hazards.hpp"
 
 namespace holdup::api {
 namespace {
@@ -102,7 +103,7 @@ void Pinner::run(const std::stop_token& stop) {
     const bool trouble_elsewhere = std::ranges::any_of(status.peers, [&](const peer::PeerState& peer) {
       return peer.address != status.self && !peer.pin_trouble.empty();
     });
-    if (std::exchange(widths_may_differ_, false) || changed || !store_.leaving().empty() ||
+    if (std::exchange(may_lack_copies_, false) || changed || !store_.leaving().empty() ||
         ((trouble_elsewhere || !awaited_.empty()) && Clock::now() >= listed_at + kAwaitedListPeriod))
       list_at = std::min(list_at, Clock::now());
     if (Clock::now() >= list_at) {
@@ -133,6 +134,7 @@ void Pinner::visit(const store::ReportStore::Range& job, Progress& progress, pee
   if (!status.current || stop.stop_requested()) return;
   if (progress.next == 0) {  // after a restart, older onsets are past saving
     progress.next = std::max(job.first, window_at(status.time - status.retained) - analysis::kHorizonWindows);
+    progress.revisits_through = job.last;
   }
   const std::optional<Incident> incident = first_incident(job, progress.next);
   if (!incident) return;
@@ -143,12 +145,18 @@ void Pinner::visit(const store::ReportStore::Range& job, Progress& progress, pee
   if (job.last < planned.windows.to && running && is_fresh(job.last, status.time)) return;
   status = backend_.status();  // earlier jobs' pins may have taken long
   planned.windows = {std::max(planned.windows.from, job.first), std::min(planned.windows.to, job.last)};
+  planned.revisited = onset <= progress.revisits_through;
 
   try {
     if (!holds(job.job, {onset, onset})) {
-      if (is_keeper(with_quotas(status), job.job, onset)) {
+      const bool is_late = planned.revisited || report_age(planned.windows.to, status.time) > kKeepersTake;
+      if (is_late && Clock::now() > shelves_at_ + kPinPeriod) list_shelves(status, stop);
+      const Need need = is_late ? need_of(job.job, onset, planned, status) : Need::pin;
+      if (need == Need::none) {
+        may_lack_copies_ = true;
+      } else if (need == Need::pin && is_keeper(with_quotas(status), job.job, onset)) {
         write_pin(job.job, onset, planned, stop);
-      } else if (onset + kAwaitedWindows > job.last) {
+      } else if (need == Need::unknown || onset + kAwaitedWindows > job.last) {
         awaited_.push_back({job.job, onset, planned, Clock::now()});
       }
     }
@@ -161,7 +169,32 @@ void Pinner::visit(const store::ReportStore::Range& job, Progress& progress, pee
       give_up(job.job, onset, error);
     }
   }
-  progress = {.next = planned.windows.to + 1};
+  progress.next = planned.windows.to + 1;
+  progress.tries = 0;
+}
+
+Pinner::Need Pinner::need_of(const std::string& job, WindowId onset, const Plan& planned,
+                             const peer::Status& status) const {
+  const PinId wanted = PinId::of(job, {onset, onset});
+  if (std::ranges::any_of(shelves_, [&](const PeerShelf& each) { return each.shelf.covers(wanted); }))
+    return Need::none;
+  if (!planned.revisited) return Need::pin;
+
+  std::uint64_t largest_bytes = 0;
+  bool has_had_its_turn = false;  // and so has made way for those
+  for (const PeerShelf& each : shelves_) {
+    for (const auto& [id, bytes] : each.shelf.pins()) {
+      largest_bytes = std::max(largest_bytes, bytes);
+      has_had_its_turn |= id.from > onset + (id.job_hash == wanted.job_hash ? 0 : kAwaitedWindows);
+    }
+  }
+  const bool has_room = store_.shelf().has_room_for(largest_bytes);
+  if (has_had_its_turn && !has_room) return Need::none;
+  const std::vector<std::string> unlisted = peer::addresses_of(status, [&](const peer::PeerState& peer) {
+    return std::ranges::count(shelves_, peer.address, &PeerShelf::peer) == 0;
+  });
+  const bool waits = !has_room || Clock::now() < started_at_ + kCopyAfterLoss;
+  return waits && status.redundancy.enough(unlisted) ? Need::unknown : Need::pin;
 }
 
 peer::Status Pinner::with_quotas(peer::Status status) const {
@@ -191,16 +224,15 @@ void Pinner::write_pin(const std::string& job, WindowId onset, Plan planned, con
     write_bundle(backend_, job, planned.windows, planned.keep, sink);
   };
   spdlog::info("pinned job {:?} {}", job, pin(PinId::of(job, planned.windows), write, stop));
-  widths_may_differ_ = std::ranges::any_of(shelves_, [own = store_.usage().budget_bytes](const PeerShelf& each) {
+  may_lack_copies_ |= std::ranges::any_of(shelves_, [own = store_.usage().budget_bytes](const PeerShelf& each) {
     return each.shelf.budget_bytes() != own && each.shelf.budget_bytes() != 0;
   });
 }
 
 bool Pinner::settle(Awaited& awaited, const peer::Status& status, const std::stop_token& stop) try {
-  const PinId onset = PinId::of(awaited.job, {awaited.onset, awaited.onset});
-  if (std::ranges::any_of(shelves_, [&](const PeerShelf& each) { return each.shelf.covers(onset); })) return true;
-  if (!status.serves(awaited.job)) return true;
-  if (!status.ready) return false;
+  const Need need = need_of(awaited.job, awaited.onset, awaited.plan, status);
+  if (need == Need::none || !status.serves(awaited.job)) return true;
+  if (need == Need::unknown || !status.ready) return false;
   const bool overdue = Clock::now() > awaited.since + kStepInAfter;
   if (!is_keeper(with_quotas(status), awaited.job, awaited.onset, overdue ? 2 : 1)) return overdue;
   write_pin(awaited.job, awaited.onset, awaited.plan, stop);
@@ -241,7 +273,7 @@ bool Pinner::holds(const std::string& job, Windows windows) const {
   return store_.shelf().covers(PinId::of(job, windows));
 }
 
-bool Pinner::copy_missing(const peer::Status& status, Copying copying, const std::stop_token& stop) {
+std::string Pinner::list_shelves(const peer::Status& status, const std::stop_token& stop) {
   std::string failure;
   shelves_ = {store_.stock()};
   shelves_.front().peer = status.self;
@@ -259,8 +291,16 @@ bool Pinner::copy_missing(const peer::Status& status, Copying copying, const std
       }
     }
   }
-  const std::vector<PinCopy> plan =
-      failure.empty() ? plan_pin_copies(shelves_, status.redundancy) : std::vector<PinCopy>();
+  shelves_at_ = Clock::now();
+  return failure;
+}
+
+bool Pinner::copy_missing(const peer::Status& status, Copying copying, const std::stop_token& stop) {
+  std::string failure = list_shelves(status, stop);
+  std::vector<PinCopy> plan = failure.empty() ? plan_pin_copies(shelves_, status.redundancy) : std::vector<PinCopy>();
+  const bool doubled = plan.empty();
+  if (!doubled && !std::ranges::all_of(status.peers, &peer::PeerState::live))
+    plan = plan_pin_copies(shelves_, status.redundancy, /*may_evict=*/false);
   const bool all_listed = failure.empty() && !stop.stop_requested();
   const Clock::time_point deadline = Clock::now() + kCopyTurn;
   for (const PinCopy& copy : plan) {
@@ -280,7 +320,7 @@ bool Pinner::copy_missing(const peer::Status& status, Copying copying, const std
   }
   if (std::exchange(copy_failure_, failure) != failure && !failure.empty())
     spdlog::warn("cannot copy pins: {}", failure);
-  return plan.empty() && failure.empty() && !stop.stop_requested();
+  return doubled && failure.empty() && !stop.stop_requested();
 }
 
 void Pinner::retire_leaving(bool all_listed, const cluster::Redundancy& redundancy) try {

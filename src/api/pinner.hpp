@@ -21,6 +21,9 @@ namespace holdup::api {
 // up, the next few step in. Each also lists the others' pins now and then, and whenever the peers change, and takes its
 // share of the copies that are missing (plan_pin_copies). A pin that has to make way is deleted only once the others
 // have copied it, or would not keep it, and the ledger has retired it.
+//
+// A needless copy would evict a pin for good. So a peer that comes late to an onset, as after a restart, first looks at
+// the others' shelves, and while a peer is away, its pins are copied only into free room.
 class Pinner {
  public:
   Pinner(Backend& backend, Index& index, PinStore& store, std::optional<wire::Credentials> credentials);
@@ -32,11 +35,14 @@ class Pinner {
   struct Plan {
     Windows windows;
     Keep keep;
+    bool revisited = false;  // an earlier boot may have dealt with the onset
   };
   enum class Copying { nothing, all_but_the_latest, all };
+  enum class Need { none, unknown, pin };
   struct Progress {
-    WindowId next = 0;  // onsets before this have been dealt with
-    int tries = 0;      // at the next onset
+    WindowId next = 0;              // onsets before this have been dealt with
+    int tries = 0;                  // at the next onset
+    WindowId revisits_through = 0;  // the job's last report when this boot first saw it
   };
   // An onset that other peers are to pin, or whose events were out of reach.
   struct Awaited {
@@ -59,6 +65,10 @@ class Pinner {
   void give_up(const std::string& job, WindowId onset, const std::exception& error);
   Plan plan(const Incident& incident, bool smallest) const;
   bool holds(const std::string& job, Windows windows) const;
+  // Whether the onset still lacks a pin, by the shelves as last listed.
+  Need need_of(const std::string& job, WindowId onset, const Plan& planned, const peer::Status& status) const;
+  // Returns why some live peer's could not be listed.
+  std::string list_shelves(const peer::Status& status, const std::stop_token& stop);
   // Makes some of this peer's share of the missing copies. Returns whether none was missing anywhere.
   bool copy_missing(const peer::Status& status, Copying copying, const std::stop_token& stop);
   // Deletes the pins that are leaving, but for those that another peer may still be about to copy.
@@ -77,7 +87,8 @@ class Pinner {
   std::atomic<std::uint64_t> failures_ = 0;
   std::vector<PeerShelf> shelves_;  // as last listed
   std::map<PinId, std::chrono::steady_clock::time_point> leaving_since_;
-  bool widths_may_differ_ = false;  // of a pin written since the last listing, and its other keeper's
+  std::chrono::steady_clock::time_point shelves_at_, started_at_ = std::chrono::steady_clock::now();
+  bool may_lack_copies_ = false;  // of a pin since the last listing, as its keepers have not written just the same
   std::vector<Awaited> awaited_;
   std::chrono::steady_clock::time_point set_aside_at_;  // when a pin last was
   std::string copy_failure_;

@@ -4,6 +4,7 @@
 
 #include "assembler/stock.hpp"
 #include "base/hash.hpp"
+#include "cluster/keepers.hpp"
 
 namespace holdup::peer {
 namespace {
@@ -51,7 +52,11 @@ wire::Task<Coverage> Retrieval::coverage(cluster::Manifest manifest, SliceId fro
   cluster::Replies<cluster::ListSegments> replies;
   if (!retention->is_retired(manifest.stream, manifest.spec.window)) {
     replies = co_await cluster::canvass<cluster::ListSegments>(context_, peers, request, kCallTimeout, whole);
-    result.alone = replies.size() <= 1 && context_.ledger().peers.size() > 1;
+    std::vector<wire::Address> unheard;
+    std::ranges::copy_if(cluster::keepers(context_), std::back_inserter(unheard),
+                         [&](const wire::Address& peer) { return !replies.contains(peer); });
+    result.out_of_reach = cluster::Redundancy(context_.ledger()).enough(unheard) ||
+                          (!unheard.empty() && (replies.size() <= 1 || !context_.mirror.fresh()));
   }
   result.whole = whole(replies);
   co_return result;

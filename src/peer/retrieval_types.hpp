@@ -15,7 +15,7 @@ enum class Purpose { pin, user, glance };
 struct Coverage {
   bool whole = false;
   std::set<WindowId> last_retired;  // of each of the job's generations
-  bool alone = false;               // no other peer answered, as when this one is cut off
+  bool out_of_reach = false;        // all copies may be on peers that did not answer, as when this zone is cut off
 };
 
 // Keeps a job's events from being retired, as long as the stores have room for that.

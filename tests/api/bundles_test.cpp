@@ -69,6 +69,11 @@ TEST_F(Export, FromAWindowThatWasGivenUpHasWhatLaterOnesLookBackAt) {
   expect_it_can_be_continued(whole, 30, 39);
 }
 
+TEST_F(Export, FromAnUnanalysedWindowHasWhatLaterOnesLookBackAt) {
+  peer.backend.unanalysed = kStart + 30;
+  EXPECT_NE(get(30, 39).find(store::test::item(first_slice(kStart + 21), 0).bytes.view()), std::string::npos);
+}
+
 TEST_F(Export, SaysWhyItCannotGoOn) {
   const auto resume = [](WindowId window) { return fmt::format("&resume=100-{}-7", first_slice(kStart + window)); };
   peer.backend.oldest_events = kStart + 30;

@@ -423,6 +423,49 @@ TEST_F(AgedOut, APinIsDeletedOnlyOnceItIsCopiedAndRetired) {
   EXPECT_TRUE(eventually([&] { return !exists(file); }));
 }
 
+// `full` has room only for its older pin, of which there is no other copy.
+class FullShelf : public AgedOut {
+ protected:
+  FullShelf() {
+    full.restart([&] { std::ofstream(older) << while_held; });
+  }
+  // Returns once the pinner has begun and ended a round.
+  void await_round() {
+    for (int round = 0; round < 2; ++round) {
+      full.backend.pins_doubled = 1;
+      full.backend.change([](peer::Status& status) { status.lineup += 2; });
+      ASSERT_TRUE(eventually([&] { return full.backend.pins_doubled != 1; }));
+    }
+  }
+
+  TestPeer full{while_held.size()};
+  const std::filesystem::path older =
+      full.directory.path() / "incidents" / "bundles" / PinId::of("j", {kStart - 9, kStart - 2}).file_name();
+};
+
+TEST_F(FullShelf, DoesNotPinAgainAfterARestartWhatPeersThatAreNotReadyYetHave) {
+  TestPeer second{kGiB};
+  introduce_all({&keeper, &second});
+  ASSERT_TRUE(eventually([&] { return pins_on(second) == 1; }));
+  full.restart([&] {
+    full.backend.change([&](peer::Status& status) { status.peers = {{keeper.address()}, {second.address()}}; });
+    full.publish("j", std::string(20, '.') + "33333");
+  });
+  await_round();
+  await_round();
+  EXPECT_EQ(full.json("/api/v1/pins")["pins"][0]["name"], older.filename().string()) << "while they have not answered";
+  introduce_all({&keeper, &second, &full});
+  for (TestPeer* peer : {&keeper, &second}) peer->backend.change([](peer::Status& status) { ++status.lineup; });
+  await_round();
+  EXPECT_EQ(full.json("/api/v1/pins")["pins"][0]["name"], older.filename().string());
+}
+
+TEST(PinCopies, EvictNothingWhileAShelfIsUnknown) {
+  const std::vector peers{shelf_of("a", {{1, 1}, {2, 2}}, true, 200), shelf_of("b", {{1, 1}, {3, 3}}, true, 200)};
+  EXPECT_EQ(plan_pin_copies(peers).size(), 2);
+  EXPECT_THAT(plan_pin_copies(peers, {}, /*may_evict=*/false), IsEmpty());
+}
+
 TEST(Pinner, AWidePinIsCopiedToAKeeperThatWroteANarrowOne) {
   TestPeer roomy{kGiB}, small{256 * kKiB};
   introduce_all({&roomy, &small});

@@ -25,7 +25,7 @@ class StoredBackend : public api::Backend {
   analysis::WindowSpec spec_of(const store::Published& report) override {
     analysis::WindowSpec spec{.job = report.job, .workers = 1, .window = report.window};
     spec.given_up = report.window == given_up;
-    spec.earliest = spec.given_up ? report.window : reports_.range(report.job)->first;
+    spec.earliest = spec.given_up || report.window == unanalysed ? report.window : reports_.range(report.job)->first;
     return spec;
   }
   std::optional<store::Published> set_aside_in(const store::Published& /*report*/) override { return std::nullopt; }
@@ -73,7 +73,7 @@ class StoredBackend : public api::Backend {
     change(status_);
   }
 
-  std::atomic<WindowId> oldest_events = 0, given_up = 0;
+  std::atomic<WindowId> oldest_events = 0, given_up = 0, unanalysed = 0;
   std::atomic<std::uint64_t> pins_doubled = 0;
   std::atomic<bool> alone = false, has_ledger = true;
   std::atomic<WindowId> retired = 0;       // out of turn, as older ones were leased

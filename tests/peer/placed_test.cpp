@@ -2,6 +2,7 @@
 #include "cluster/protocol.hpp"
 #include "peer/lives_fixture.hpp"
 #include "peer/margin.hpp"
+#include "peer/retrieval.hpp"
 
 namespace holdup::peer {
 namespace {
@@ -68,6 +69,23 @@ TEST_F(Placed, AZoneThatWasGivenUpWhileItWasOnlyAwayCountsAgain) {
   EXPECT_FALSE(margin_of(*peers.at("a").status()).zone);
   at(14);
   EXPECT_TRUE(margin_of(*peers.at("a").status()).zone);
+}
+
+TEST_F(Placed, AZoneThatIsCutOffDoesNotTakeTheOthersEventsForGone) {
+  lay_out("xxyyzz", 1);
+  launch({"run", 1}, {0});
+  const cluster::Manifest manifest = report(6).manifest;
+  for (const char* inside : {"a", "b"}) {
+    for (const char* outside : {"c", "d", "e", "f"}) stage.fabric.cut(inside, outside);
+  }
+  Coverage coverage{.whole = true};
+  const auto look = [&]() -> wire::Task<> {
+    coverage = co_await peers.at("a").boot()->node.retrieval().coverage(manifest, 0);
+  };
+  wire::Scope scope;
+  scope.spawn(look());
+  stage.world.run_for(3 * kSecond);
+  EXPECT_TRUE(!coverage.whole && coverage.out_of_reach);
 }
 
 }  // namespace

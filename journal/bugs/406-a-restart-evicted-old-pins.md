@@ -1,0 +1,13 @@
+# 406: A restart evicted old pins
+
+**Found by** a tester (a model), with `upkeep/restart_evicts_old_pins`. With full quotas, restarting all peers deleted up to 12 of 12 incidents that only pins held.
+
+**Cause.** A peer visits its incidents again after a start. The others were not ready, so it took itself for a keeper, and its third copies evicted older pins.
+Two more ways were found by reading. After 10 s of a peer's absence the others copied its pins, evicting older ones. And a restart pinned again what a quota had already evicted.
+
+**Fix.** A peer that comes late to an onset lists the shelves first, and pins only what none has. With a full shelf it waits while enough peers to hold all copies are unlisted, and leaves an onset that later pins have displaced.
+While a peer is away, copies take only free room.
+
+**Cost.** With full quotas, a dead peer's pins have one copy until it is replaced or removed. `status` says so.
+
+**Tests.** `FullShelf.DoesNotPinAgainAfterARestartWhatPeersThatAreNotReadyYetHave` failed before the fix. `PinCopies.EvictNothingWhileAShelfIsUnknown` covers the plan.
