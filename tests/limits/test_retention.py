@@ -141,6 +141,8 @@ def test_full_stores_of_the_last_release_open_with_their_holes_and_get_second_co
         first = cluster.reports("j")[0]["window"]
         restart_all(old, with_a_hole=True)
         before = whole_windows()
+        while (again := whole_windows()) != before:  # that release may go on evicting after it has said Healthy
+            before = again
         assert first not in before and len(before) < last - min(before), f"nothing was evicted, or no hole: {before}"
 
         restart_all(BINARY)
