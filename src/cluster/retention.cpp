@@ -70,7 +70,8 @@ void Retention::lease(std::uint64_t id, Lease wanted) {
   leases[id] = std::move(wanted);
 }
 
-void Retention::raise_to_shed(const std::set<wire::Address>& staying, const Redundancy& redundancy) {
+void Retention::raise_to_shed(const std::set<wire::Address>& staying, const Redundancy& redundancy,
+                              const store::Floors& needed) {
   for (const auto& [peer, own] : shed) {
     for (const auto& [stream, floor] : own.floors) {
       const auto keeps_more = [&, stream = stream, floor = floor](const wire::Address& other) {
@@ -78,7 +79,7 @@ void Retention::raise_to_shed(const std::set<wire::Address>& staying, const Redu
       };
       std::vector<wire::Address> keeping;
       std::ranges::copy_if(staying, std::back_inserter(keeping), keeps_more);
-      if (staying.contains(peer) && !redundancy.enough(keeping)) raise(stream, {floor});
+      if (staying.contains(peer) && !redundancy.enough(keeping)) raise(stream, {store::at_most(needed, stream, floor)});
     }
   }
 }

@@ -69,8 +69,8 @@ struct Retention {
   void cut_leases(const store::Floors& below);
   // Replaces the lease with that id, by as much of this one as is not retired yet.
   void lease(std::uint64_t id, Lease wanted);
-  // Restores invariant 3 for the peers that stay.
-  void raise_to_shed(const std::set<wire::Address>& staying, const Redundancy& redundancy);
+  // Restores invariant 3 for the peers that stay, as far as invariant 2 allows for the windows that are `needed`.
+  void raise_to_shed(const std::set<wire::Address>& staying, const Redundancy& redundancy, const store::Floors& needed);
   // Forgets what has run out or no longer matters. No generation can begin before window `settled`.
   void trim(Nanos now, WindowId settled);
 };

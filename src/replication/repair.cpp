@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <deque>
 
-#include "replication/replicate.hpp"
-
 namespace holdup::replication {
 namespace {
 
@@ -12,6 +10,8 @@ constexpr Nanos kCheckEvery = 200 * kMillisecond;
 // A restart is usually over by then, with its disk intact.
 constexpr Nanos kSettleFor = 10 * kSecond;
 constexpr Nanos kRetryAfter = 3 * kSecond;
+// Unless the peers change. One that has shed a window may come to have room for it again.
+constexpr Nanos kRetryThinAfter = 10 * kSecond;
 // A pass can be long, so it is begun again only when one window has failed for this long.
 constexpr Nanos kRetryWindowFor = 10 * kSecond;
 constexpr Nanos kQuickStep = 300 * kMillisecond;
@@ -59,6 +59,11 @@ bool is_drained(const cluster::Context& context, const wire::Address& peer) {
     return staying.contains(disk) && context.ledger().occupied({disk.peer, disk.boot});
   };
   return std::ranges::all_of(health->drained_onto, stays);
+}
+
+bool Repair::Pass::note(Replicated outcome) {
+  thin |= outcome == Replicated::thinly;
+  return outcome != Replicated::failed;
 }
 
 void Repair::Pass::review(Disks now) {
@@ -209,12 +214,17 @@ wire::Task<> Repair::keep_repairing() {
     if ((early || peer_away()) && context_.loop.now() < lost_at_ + kSettleFor) continue;
     if (early && early_pass_done && repair_.disks) continue;
 
+    const std::uint64_t lineup = lineup_;
     repair_ = begin_pass(false);
     const bool needed = co_await replicate_needed(repair_);
     const bool retained = co_await replicate_retained(repair_);
     early_pass_done = needed && retained && early;
     repair_.succeeded = needed && retained && !early;
     if (!needed || !retained) co_await wire::sleep(context_.loop, kRetryAfter);
+    for (const Nanos until = context_.loop.now() + kRetryThinAfter;
+         repair_.succeeded && repair_.thin && lineup == lineup_ && context_.loop.now() < until;) {
+      co_await wire::sleep(context_.loop, kCheckEvery);
+    }
   }
 }
 
@@ -238,7 +248,7 @@ wire::Task<bool> Repair::replicate_needed(Pass& pass) {
       pass.review(live_disks(context_, pass.staying_only));
       const Terms terms{.staying_only = pass.staying_only, .needed = manifest};
       const Replicated outcome = co_await replicate(context_, {manifest->spec.window, manifest->stream}, terms);
-      all = all && outcome != Replicated::failed;
+      all = pass.note(outcome) && all;
     }
     co_return all;
   };
@@ -277,7 +287,7 @@ wire::Task<bool> Repair::replicate_retained(Pass& pass) {
     }
     if (!next.empty()) {
       const std::vector<Replicated> outcomes = co_await wire::gather(context_.loop, std::move(copies));
-      if (std::ranges::count(outcomes, Replicated::failed) == 0) outcome = Replicated::fully;
+      if (std::ranges::all_of(outcomes, std::bind_front(&Pass::note, &pass))) outcome = Replicated::fully;
     } else if (const auto listed = co_await list_windows(context_, before, pass.staying_only)) {
       if (!listed->earliest) co_return true;
       before = *listed->earliest;

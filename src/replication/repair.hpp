@@ -4,6 +4,7 @@
 
 #include "cluster/keepers.hpp"
 #include "replication/disks.hpp"
+#include "replication/replicate.hpp"
 
 namespace holdup::replication {
 
@@ -40,9 +41,12 @@ class Repair {
     bool staying_only = false;   // a draining peer's copy does not count
     std::set<wire::Address> unheard;
     bool succeeded = false;
+    bool thin = false;  // it has left some window with too few copies, for want of peers to take them
 
+    // Returns whether the pass can go on.
+    bool note(Replicated outcome);
     void review(Disks now);
-    bool holds() const { return succeeded && disks; }
+    bool holds() const { return succeeded && !thin && disks; }
   };
 
   wire::Task<> recover();

@@ -30,8 +30,8 @@ wire::Task<bool> change_retention(cluster::Context& context, std::function<void(
     if (record->duty == cluster::Duty::active) staying.insert(peer);
   }
   std::erase_if(after.shed, [&](const auto& each) { return !ledger.occupied({each.first, each.second.boot}); });
-  after.raise_to_shed(staying, cluster::Redundancy(ledger));
   const store::Floors needed = needed_windows(ledger);
+  after.raise_to_shed(staying, cluster::Redundancy(ledger), needed);
   WindowId settled = ledger.spans.empty() ? 0 : ledger.spans.begin()->first - analysis::kHorizonWindows;
   for (const auto& [stream, first] : needed) settled = std::min(settled, first);
   after.trim(time->now, settled);

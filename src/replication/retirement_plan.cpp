@@ -4,6 +4,8 @@
 #include <functional>
 #include <set>
 
+#include "base/median.hpp"
+
 namespace holdup::replication {
 namespace {
 
@@ -13,6 +15,9 @@ using Spares = std::function<bool(const Log::Part&)>;
 constexpr std::uint64_t kSmallJobsInLargest = 4;
 // Small jobs keep this part of the store beside a job that has nothing to give up.
 constexpr std::uint64_t kPartForSmallJobs = 16;
+// A peer with less than this part of the others' room is small.
+constexpr double kSmallBelow = 0.8;
+constexpr Nanos kRestartsWithin = 30 * kSecond;
 
 // A log that retiring some of its parts would free.
 struct Candidate {
@@ -105,6 +110,20 @@ void wait_for_leases(RetirementPlan& plan, const store::Retired& retired) {
 }
 
 }  // namespace
+
+bool may_raise_floors(std::uint64_t own_bytes, std::span<const Room> others) {
+  const auto is_small_beside = [&](std::uint64_t bytes) {
+    return static_cast<double>(own_bytes) < kSmallBelow * static_cast<double>(bytes);
+  };
+  const auto seconds = [](const Room& room) { return room.unheard_for == 0 && room.is_short; };
+  const bool can_shed = std::ranges::any_of(
+      others, [&](const Room& room) { return room.unheard_for == 0 && is_small_beside(room.bytes.value_or(0)); });
+  std::vector<std::uint64_t> rooms;
+  for (const Room& room : others) {
+    if (can_shed || room.unheard_for < kRestartsWithin) rooms.push_back(room.bytes.value_or(UINT64_MAX));
+  }
+  return std::ranges::any_of(others, seconds) && !is_small_beside(lower_median(rooms));
+}
 
 RetirementPlan plan_retirement(const Shortage& shortage) {
   const std::set<StreamId> small = streams_of_small_jobs(shortage);

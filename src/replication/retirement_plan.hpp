@@ -32,6 +32,18 @@ struct RetirementPlan {
   std::uint64_t spared_bytes = 0;         // of small jobs' history, which no job may count on for its new events
 };
 
+// What another peer that stays last said of its store.
+struct Room {
+  std::optional<std::uint64_t> bytes;  // nothing if it has not said so since this peer started
+  bool is_short = false;
+  Nanos unheard_for = 0;  // since it last did, as it is away or has yet to read the ledger
+};
+
+// Whether a peer with so much room may raise floors for everyone: another is short of room too, and its own is not far
+// below that of most others. An unknown room counts as large. A peer that is away counts until there is nowhere left
+// to shed to, and it has had the time to restart.
+bool may_raise_floors(std::uint64_t own_bytes, std::span<const Room> others);
+
 RetirementPlan plan_retirement(const Shortage& shortage);
 // Shedding loses nothing, so it spares nothing.
 store::Floors plan_shedding(const Shortage& shortage);

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/hash.hpp"
-#include "base/median.hpp"
 #include "replication/replicate.hpp"
 #include "replication/retire.hpp"
 
@@ -13,8 +12,6 @@ namespace {
 constexpr Nanos kLookEvery = 100 * kMillisecond;
 // Parts of a store's room. The rest is for the events that come while the ledger is asked.
 constexpr double kSecondsAt = 0.7, kAsksAt = 0.8, kShedsAt = 0.875, kPassesLeasesAt = 0.92, kTakesBackBelow = 0.5;
-// A peer with less than this part of the others' room is small.
-constexpr double kSmallBelow = 0.8;
 
 std::uint64_t part_of(std::uint64_t bytes, double part) {
   return static_cast<std::uint64_t>(part * static_cast<double>(bytes));
@@ -65,23 +62,32 @@ std::optional<Shortage> Retirer::shortage() const {
                   .pressing = bytes_over(usage, kPassesLeasesAt) > 0};
 }
 
-bool Retirer::may_raise_floor() const {
+void Retirer::note_rooms() {
   const cluster::LedgerState& ledger = context_.ledger();
-  std::vector<std::uint64_t> rooms;
-  bool seconded = false;
+  auto before = std::exchange(rooms_, {});
   for (const auto& [peer, record] : ledger.peers) {
-    const auto health = context_.roll.health(peer);
-    if (peer == context_.self.peer || record->duty != cluster::Duty::active || !health) continue;
-    rooms.push_back(health->room_bytes);
-    seconded |= health->short_of_room || ledger.retention->shed.contains(peer);
+    if (peer == context_.self.peer || record->duty != cluster::Duty::active) continue;
+    const auto& health = context_.roll.health(peer);
+    Room& room = rooms_[peer] = before[peer];
+    if (health && health->room_bytes != 0) {
+      room = {health->room_bytes, health->short_of_room || ledger.retention->shed.contains(peer)};
+    } else {
+      room.unheard_for += kLookEvery;
+    }
   }
-  return seconded && ledger.peers.at(context_.self.peer)->duty == cluster::Duty::active &&
-         store_.usage().allowed_bytes >= part_of(lower_median(rooms), kSmallBelow);
+}
+
+bool Retirer::may_raise_floor() const {
+  std::vector<Room> others;
+  others.reserve(rooms_.size());
+  for (const auto& [peer, room] : rooms_) others.push_back(room);
+  return context_.ledger().peers.at(context_.self.peer)->duty == cluster::Duty::active &&
+         may_raise_floors(store_.usage().room_bytes(), others);
 }
 
 store::Floors Retirer::within_needs(store::Floors floors) const {
   const store::Floors needed = needed_windows(context_.ledger());
-  for (auto& [stream, floor] : floors) floor = needed.contains(stream) ? std::min(floor, needed.at(stream)) : floor;
+  for (auto& [stream, floor] : floors) floor = store::at_most(needed, stream, floor);
   return floors;
 }
 
@@ -91,11 +97,12 @@ wire::Task<> Retirer::keep_room() {
   for (;;) {
     const store::SegmentStore::Usage usage = store_.usage();
     cluster::Health& health = context_.roll.own_health();
-    health.room_bytes = usage.allowed_bytes;
-    health.live_bytes = usage.live_bytes;
+    health.room_bytes = usage.room_bytes();
+    health.live_bytes = part_of(usage.live_bytes, usage.density);
     health.short_of_room = bytes_over(usage, 1) > 0 || usage.live_bytes > part_of(usage.allowed_bytes, kSecondsAt);
     co_await wire::sleep(context_.loop, kLookEvery);
 
+    note_rooms();
     std::optional<Shortage> found = shortage();
     const cluster::Retention& retention = *context_.ledger().retention;
     if (found) {
@@ -131,12 +138,14 @@ wire::Task<> Retirer::keep_shedding() {
   for (;;) {
     co_await wire::sleep(context_.loop, kLookEvery);
     const store::SegmentStore::Usage usage = store_.usage();
-    if (usage.bytes < part_of(usage.allowed_bytes, kTakesBackBelow) && bytes_over(usage, 1) == 0 &&
+    if (usage.bytes < part_of(usage.room_bytes(), kTakesBackBelow) && bytes_over(usage, 1) == 0 &&
         context_.ledger().retention->shed.contains(context_.self.peer)) {
       const auto take_back = [this](cluster::Retention& retention) { retention.shed.erase(context_.self.peer); };
       co_await change_retention(context_, take_back);
     }
-    if (bytes_over(usage, kShedsAt) == 0 || may_raise_floor()) continue;
+    if (bytes_over(usage, kShedsAt) == 0 || rooms_.empty() || !context_.ledger().occupied(context_.self) ||
+        may_raise_floor())
+      continue;
     if (const std::optional<Shortage> found = shortage()) co_await shed(within_needs(plan_shedding(*found)));
   }
 }

@@ -28,6 +28,7 @@ class Retirer {
   wire::Task<> keep_shedding();
   // Nothing while the store has room.
   std::optional<Shortage> shortage() const;
+  void note_rooms();
   bool may_raise_floor() const;
   wire::Task<> raise_floor(Shortage shortage);
   wire::Task<> shed(store::Floors floors);
@@ -39,6 +40,7 @@ class Retirer {
   cluster::Context& context_;
   store::SegmentStore& store_;
   ledger::Revision told_ = 0;  // the revision of the record that the store has
+  std::map<wire::Address, Room> rooms_;
   wire::Scope scope_;
 };
 

@@ -16,6 +16,11 @@ inline WindowId floor_in(const Floors& floors, StreamId stream) {
   return found == floors.end() ? 0 : found->second;
 }
 
+// The floor, or the stream's bound if it has a lower one.
+inline WindowId at_most(const Floors& bounds, StreamId stream, WindowId floor) {
+  return bounds.contains(stream) ? std::min(floor, bounds.at(stream)) : floor;
+}
+
 struct Retired {
   WindowId shared_floor = 0;  // of every stream
   Floors floors;

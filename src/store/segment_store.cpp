@@ -83,10 +83,13 @@ Located* SegmentStore::Impl::find(StreamId stream, SliceId slice, segment::Key k
 void SegmentStore::Impl::recount() {
   const std::scoped_lock lock(mutex);
   usage.bytes = 0;
+  std::uint64_t charged_bytes = 0;
   for (auto& [number, held] : logs) {
     held.disk_bytes = held.log->disk_bytes();
     usage.bytes += held.disk_bytes;
+    charged_bytes += held.budget_bytes();
   }
+  usage.density = static_cast<double>(usage.bytes + 1) / static_cast<double>(charged_bytes + 1);
   count_live();
 }
 

@@ -61,7 +61,13 @@ class SegmentStore {
     std::uint64_t damaged = 0;        // segments, and logs that could not be read at the start
     std::uint64_t regained = 0;       // how often such damage has passed
     bool failed = false;
+    // The bytes on the disk for each of the budget. It is under 1 where the index's memory fills before the disk.
+    double density = 1;
 
+    // How much it would have on the disk when full, which is what peers with unequal memory can compare.
+    std::uint64_t room_bytes() const {
+      return static_cast<std::uint64_t>(density * static_cast<double>(allowed_bytes));
+    }
     // The live bytes at which it is so full. The rest is for new events, and is claimed only as those begin to come, so
     // a store that an earlier release has filled opens whole.
     std::uint64_t mark(double part) const;

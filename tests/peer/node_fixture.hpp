@@ -28,7 +28,7 @@ class NodeFixture : public testing::Test {
     Peer(NodeFixture& test, const wire::Address& address, sim::LedgerServer* other)
         : Process(test, address, other),
           disk(test.world.random),
-          segments(test.with_kept_files(disk), test.segment_bytes),
+          segments(test.with_kept_files(disk), test.segment_bytes, test.segment_memory),
           reports(disk, test.retention),
           node({.address = address,
                 .memory = test.memory,
@@ -97,6 +97,7 @@ class NodeFixture : public testing::Test {
 
   MemoryBudget memory;                          // of the peers that are started from now on
   std::uint64_t segment_bytes = kGiB;           // likewise
+  store::SegmentStore::Memory segment_memory;   // likewise
   std::filesystem::path crash_file;             // likewise
   store::ReportStore::Retention retention;      // likewise
   assembler::SplitRule split;                   // likewise

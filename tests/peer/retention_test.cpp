@@ -46,6 +46,22 @@ TEST(Retention, WhatAnEarlierBootShedIsNotRetiredForALaterOne) {
   EXPECT_FALSE(retention.retired_for("a", 2).covers(7, 9) || retention.retired_for("b", 1).covers(7, 9));
 }
 
+TEST(Retention, WhatTooManyHaveShedIsRetiredOnlyOnceNoReportNeedsIt) {
+  Retention retention{.shed = {{"a", {1, {{7, 20}}}}, {"b", {1, {{7, 20}}}}}};
+  retention.raise_to_shed({"a", "b", "c"}, {}, {{7, 15}});
+  EXPECT_EQ(retention.floor_of(7), 15);
+  retention.trim(0, 0);
+  retention.raise_to_shed({"a", "b", "c"}, {}, {});
+  EXPECT_EQ(retention.floor_of(7), 20);
+}
+
+TEST(Rooms, OneThatIsUnknownCountsAsLarge) {
+  EXPECT_FALSE(may_raise_floors(20, std::vector<Room>{{100, true}, {.unheard_for = 1}}));
+  EXPECT_FALSE(may_raise_floors(20, std::vector<Room>{{20, true}, {.unheard_for = 1}, {.unheard_for = 1}}));
+  EXPECT_TRUE(may_raise_floors(100, std::vector<Room>{{100, true}, {.unheard_for = 1}}));
+  EXPECT_FALSE(may_raise_floors(100, std::vector<Room>{{100, true, 1}, {100}})) << "one that is away seconds nothing";
+}
+
 // Thirty logs of one window each, in which every stream has so many bytes. The last ten are needed.
 Shortage shortage_of(const std::map<StreamId, std::uint64_t>& rates, bool running = true) {
   Shortage shortage{.excess_bytes = 1};
