@@ -23,7 +23,8 @@ Health health_of(simdjson::dom::element report) {
           number("since_output_ms"), health["keeps_up"].error() == simdjson::SUCCESS};
 }
 
-// If no worker runs, and some are silent: whether all of those were told to stop.
+// If no worker runs, and some are silent: whether all of those were told to stop. A worker that the job
+// carried on without has left, though reports still list it.
 std::optional<bool> terminated_if_down(simdjson::dom::element report) {
   std::size_t silent = 0, terminated = 0, ended = 0;
   for (const simdjson::dom::element worker : report["missing"].get_array()) {
@@ -31,12 +32,14 @@ std::optional<bool> terminated_if_down(simdjson::dom::element report) {
     if (worker["reason"].get(reason) == simdjson::SUCCESS && reason == "silent") ++silent;
     terminated += worker["terminated"].error() == simdjson::SUCCESS ? 1 : 0;
   }
-  if (silent == 0) return std::nullopt;
+  const auto written_off = report["state"]["written_off"];
+  const std::size_t left = std::max(terminated, written_off.is_array() ? written_off.get_array().size() : 0);
+  if (silent <= left && terminated == 0) return std::nullopt;
   const simdjson::dom::array workers = report["workers"].get_array();
   for (const simdjson::dom::element worker : workers)
     ended += worker["ended"].is_bool() || worker["absent"].is_bool() ? 1 : 0;
   if (silent + ended < workers.size()) return std::nullopt;
-  return terminated >= silent;
+  return left >= silent;
 }
 
 Summary with_finding(Summary summary, const Json& finding) {

@@ -191,6 +191,38 @@ TEST(Elastic, AProcessThatWasStoppedOnPurposeIsListedButNotAccused) {
   EXPECT_EQ(all[10]["missing"], Json::parse(R"([{"worker":4000,"reason":"silent","terminated":true}])"));
 }
 
+// The last worker only passes messages on, as an executor's endpoint does, and has no work of its own.
+TEST(Elastic, AJobHasFailedOnlyIfItPutOutNoResultAfterItsLastFailure) {
+  constexpr WorkerId kEndpoint = 5;
+  constexpr int kRounds = 60;
+  for (const int fails_in : {10, kRounds - 6, kRounds - 1, kRounds}) {
+    const Tasks tasks{.is_there = [](WorkerId id, Nanos) { return id != kEndpoint; }, .workers = kEndpoint};
+    Script script = tasks.write(0);
+    Nanos now = 0;
+    script.wait(kEndpoint, 0);
+    for (int round = 0; round < std::max(kRounds, fails_in + 1); ++round) {
+      if (round == fails_in) script[2].vitals[now + ms(100)].failures = 1;
+      script.message(kEndpoint, now + 1, 0, now + 2);
+      now = tasks.write_round(script, round, now + 3);
+    }
+    if (fails_in == kRounds) script[0].lines.pop_back();  // its output
+    for (WorkerId id = 0; id <= kEndpoint; ++id) script.add(id, now + ms(300), Kind::end);
+    const Json last = reports(as_elastic(script.cut(static_cast<int>(window_at(now + ms(300))) + 1))).back();
+    EXPECT_EQ(last["verdict"]["kind"] == "restarting", fails_in == kRounds) << fails_in;
+  }
+}
+
+TEST(Elastic, AJobWhoseOnlySinkIsLostStaysHarmed) {
+  Script script = Stream().write(85);
+  script[Stream().sink()].silent_from = ms(12'000);
+  const std::vector<Json> all = reports(as_elastic(script.cut(85)));
+  for (const Json& report : std::span(all).subspan(74)) {
+    EXPECT_THAT(report["health"]["state"], testing::AnyOf("slower", "stopped"));
+    EXPECT_FALSE(report["health"].contains("keeps_up"));
+    EXPECT_FALSE(report["verdict"].value("restart_helps", false));
+  }
+}
+
 TEST(Elastic, AJobThatIsScaledToZeroIsIdle) {
   std::vector<Stay> stays = with(0, 4, {.until = ms(8350)});
   stays.insert(stays.end(), 4, {.from = ms(20'350)});

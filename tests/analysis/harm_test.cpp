@@ -1,6 +1,7 @@
 // The job's harm: how it is measured, and that only an operator makes it the usual.
 #include "analysis/job_matchers.hpp"
 #include "analysis/numbers.hpp"
+#include "analysis/tasks.hpp"
 
 namespace holdup::analysis {
 namespace {
@@ -129,6 +130,43 @@ TEST(Usual, AStallCannotBeAccepted) {
           .cut(25);
   windows[15].spec.accepted = true;
   EXPECT_THAT(answers(reports(windows), 12), ElementsAre("stopped slow_worker 3"));
+}
+
+TEST(Usual, NorCanAStallThatHasNoRoot) {
+  Script script = computing([](WorkerId, Nanos) { return ms(10); }).write(10);
+  for (WorkerId id = 0; id < 8; ++id) script.wait(id, ms(10'100), "compute");
+  for (const int accepted : {9, 10, 11, 15}) {
+    std::vector<SealedWindow> windows = script.cut(60);
+    windows[accepted].spec.accepted = true;
+    EXPECT_THAT(answers(reports(windows), 14), testing::Each(Not(HasSubstr("fine")))) << accepted;
+    if (accepted == 15) {
+      EXPECT_THAT(answers(reports(windows), 14), ElementsAre("stopped unexplained"));
+    }
+  }
+}
+
+// A client gives it the next batch when the last is done, so it has no input to keep up with.
+TEST(Usual, AJobThatDoesLessBecauseItIsSlowerDoesNotKeepUp) {
+  const Tasks tasks{.task = [](int, WorkerId, Nanos now) { return Task{.cost = now < ms(15'000) ? 100 : 400}; },
+                    .usual = ms(25)};
+  Script script = tasks.write(0);
+  int round = 0;
+  for (Nanos now = 0; now < ms(40'000); now += ms(25)) script.wait(0, now = tasks.write_round(script, round++, now));
+  const std::vector<Json> all = reports(script, 40);
+  EXPECT_THAT(answers(all, 20), ElementsAre("slower slow_operator join"));
+  for (const Json& report : std::span(all).subspan(20)) EXPECT_FALSE(report["health"].contains("keeps_up"));
+}
+
+TEST(Usual, ADearerStageStillKeepsUpWhenItsInputFallsLater) {
+  Script script(1);
+  for (Nanos now = 0; now < ms(50'000); now += now < ms(30'000) ? ms(100) : ms(160)) {
+    const Nanos done = now + (now < ms(15'000) ? ms(20) : ms(85));
+    script.run(0, now, "score", 100);
+    script.add(0, done, Kind::output);
+    script.wait(0, done);
+  }
+  const std::vector<Json> all = reports(script, 50);
+  for (const Json& report : std::span(all).subspan(20)) EXPECT_EQ(report["health"].value("keeps_up", false), true);
 }
 
 TEST(Usual, APaceThatIsAcceptedDuringAStopIsTakenOnceTheJobMoves) {

@@ -6,7 +6,7 @@ namespace {
 
 // A letter a window: '.' fine, 'x' a fault whose wording and identifier change every time, 'h' slower with no finding,
 // 's' a standing finding, '?' unknown, '_' every worker silent, 't' every worker terminated, 'r' restarting, 'f' failed
-// and down, and ' ' none, between generations.
+// and down, 'w' finished with a worker that was written off, and ' ' none, between generations.
 IncidentLog log_of(const std::string& story) {
   IncidentLog log;
   int generation = 1;
@@ -19,7 +19,9 @@ IncidentLog log_of(const std::string& story) {
     if (letter == 'f') state = "stopped";
     if (letter == 'r' || letter == 'f') verdict = {{"kind", "restarting"}, {"incident", "r"}};
     if (letter == '?' || letter == '_') verdict["kind"] = state = "unknown";
-    if (letter == '_') more.update({{"events", 0}, {"missing", {{{"worker", 0}, {"reason", "silent"}}}}});
+    if (letter == 'w') more["state"]["written_off"] = {{0, 9}};
+    if (letter == '_' || letter == 'w')
+      more.update({{"events", 0}, {"missing", {{{"worker", 0}, {"reason", "silent"}}}}});
     if (letter == 't') {
       verdict = {{"kind", "silent_worker"}, {"incident", "t"}};
       state = "stopped";
@@ -41,6 +43,10 @@ std::string run_of(std::size_t count, const std::string& part) {
   std::string story;
   while (count-- > 0) story += part;
   return story;
+}
+
+TEST(HarmClock, AJobThatCarriedOnWithoutAWorkerIsNotHarmedOnceItHasFinished) {
+  EXPECT_EQ(harmed_after_end(run_of(15, ".") + run_of(45, "w"), 20), 0);
 }
 
 TEST(HarmClock, CountsThroughRewordingAndLulls) {

@@ -54,6 +54,11 @@ bool is_in_doubt(const Case& now, const Verdict& verdict) {
   const Symptom& symptom = verdict.symptom;
   if (std::ranges::none_of(now.members, &Member::is_alive)) return false;
   if (verdict.next.supply.has_fallen()) return true;
+  // With no past, a stop cannot be called a harm. While a run goes on, it may only be a step that is longer than so
+  // far.
+  if (symptom.stopped && !now.has_past() && now.longest_running < kPatience) return true;
+  // A harm is not known to be over until something comes out again.
+  if (now.before.harmed && symptom.throughput == 0) return true;
   // Without outputs, the first such window may be the beginning of another phase.
   if (now.before.job.slow_for == 0 && !symptom.since_output) return false;
   const bool halved = now.is_flat_out() && symptom.throughput.value_or(kOne) <= kAlike;
@@ -122,6 +127,14 @@ void settle_figures(const Case& now, Verdict& verdict) {
   }
   if (is_steadied && !symptom.latency && !verdict.falls_behind) verdict.cost = std::min(verdict.cost, *symptom.harm);
   if (is_fine) verdict.cost = std::min(verdict.cost, symptom.harm.value_or(0));
+}
+
+// Its throughput has fallen, and not for want of input: it reads what it no longer puts out, or it is mostly at work
+// and has never had its usual rate in this harm, as when a client gives it each batch only once the last is done.
+bool is_held_to_less(const Case& now, const Verdict& verdict) {
+  const Ratio at_best = times(verdict.symptom.throughput.value_or(kOne), kGross);
+  const bool fell_with_the_harm = verdict.next.stall.kept_rate < kRateSteps && of_window(now.active) > kAlike;
+  return at_best <= kOne && (fell_with_the_harm || at_best <= intake_of_sources(now));
 }
 
 // It does more than usual after a named fault, and has not done so for longer than that lasted.
@@ -200,10 +213,12 @@ void assess_health(const Case& now, Verdict& verdict) {
   const auto is_overrun = [](const Member& member) {
     return member.busy >= percent(97) && member.usual_busy < kFlatOut;
   };
+  int& kept_rate = verdict.next.stall.kept_rate;
+  kept_rate = verdict.next.harmed ? std::min(kept_rate + (symptom.throughput >= kFlatOut ? 1 : 0), kRateSteps) : 0;
   const bool has_root = !verdict.findings.empty() && verdict.findings.front().certain;
-  verdict.keeps_up = verdict.health == Verdict::Health::slower && takes_its_input && !has_root &&
-                     std::ranges::none_of(now.members, is_overrun) && symptom.halted.empty() && !verdict.falls_behind &&
-                     !verdict.next.climb.is_rising();
+  verdict.keeps_up = verdict.health == Verdict::Health::slower && takes_its_input && !is_held_to_less(now, verdict) &&
+                     !has_root && std::ranges::none_of(now.members, is_overrun) && symptom.halted.empty() &&
+                     !verdict.falls_behind && !verdict.next.climb.is_rising();
 }
 
 }  // namespace holdup::analysis

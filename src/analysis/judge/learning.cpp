@@ -26,6 +26,7 @@ void learn_window(const Case& now, Verdict& verdict) {
   next.harmed = finding != nullptr && (!next.incident.standing || harmed_beside);
   next.stopped = finding != nullptr && finding->certain && finding->culprit.kind != Trouble::restarting &&
                  !(verdict.in_recess && finding->culprit.kind == Trouble::starved);
+  next.stall.halted = !verdict.symptom.halted.empty();
   // What it took for a step was the job's start-up, and means over that are far too low.
   if (!next.harmed && kLongestCycle * now.span < next.job.span) {
     next.job.series.clear();

@@ -33,14 +33,30 @@ bool has_outlived_failure(const Case& now, const Verdict& verdict) {
   const auto goes_on = [&](WorkerId id) {
     const Member& member = now.members[id];
     const WorkerFacts& worker = now.seen.workers[id];
+    const bool relays = member.usual_busy == 0 && worker.total(&WorkerSummary::sent) > 0;
     // A long run shows that only if it began those seconds later.
-    const bool works = (worker.longest_run() > 0 || member.busy > 0) &&
+    const bool works = (worker.longest_run() > 0 || member.busy > 0 || relays) &&
                        now.seen.running_for(worker) < std::max(kPatience, (since - kRateSteps) * kWindowLength);
     return member.is_alive() && member.is_whole() && worker.vitals.failures.value_or(0) == 0 && works &&
            2 * member.busy >= member.usual_busy;
   };
   return verdict.next.failed_for > 0 && since >= kRateSteps && verdict.symptom.halted.empty() &&
          std::ranges::all_of(now.seen.ids(), [&](WorkerId id) { return goes_on(id) || rested(id); });
+}
+
+// An elastic job tries failed work again. That has succeeded if the worker lived on, and a result came afterwards.
+bool has_made_up_for_failure(const Case& now, const Past& next) {
+  if (!now.seen.spec.is_elastic() || next.failed_for == 0 || next.failed == kNobody) return false;
+  const auto& slices = now.seen.workers.at(next.failed).slices;
+  int failed_by = 0;  // a slice of this window
+  for (int slice = 0; slice < kSlicesPerWindow && next.failed_for == kRestartWindows; ++slice) {
+    if (slices[slice].busy > 0 || slices[slice].ended) failed_by = slice;
+  }
+  const auto has_later_result = [&](const WorkerFacts& worker) {
+    return std::ranges::any_of(worker.slices | std::views::drop(failed_by), &WorkerSummary::outputs);
+  };
+  return slices[failed_by].present && !slices[failed_by].ended &&
+         std::ranges::any_of(now.seen.workers, has_later_result);
 }
 
 // The last of its workers have just ended, and none has failed or fallen silent since it last began.
@@ -58,10 +74,8 @@ void count_restarts(const Case& now, Verdict& verdict) {
   Past& next = verdict.next;
   const bool again = starts_again(now, verdict);
   next.failed_for = again ? 0 : std::max(next.failed_for, 1) - 1;
-  if (has_outlived_failure(now, verdict)) {
-    next.failed_for = 0;
-    next.broke = false;
-  }
+  const auto forget_failure = [&] { std::tie(next.failed_for, next.broke) = std::pair(0, false); };
+  if (has_outlived_failure(now, verdict)) forget_failure();
   if (again && next.since_restart > 0) ++next.restarts;
   next.since_restart = again ? 0 : std::min(next.since_restart, kRestartWindows) + 1;
   if (next.since_restart > kRestartWindows || (!again && has_finished(now, next))) next.restarts = 0;
@@ -87,6 +101,7 @@ void count_restarts(const Case& now, Verdict& verdict) {
       next.failed_for = next.broke ? kRestartWindows : 0;
     }
   }
+  if (has_made_up_for_failure(now, next)) forget_failure();
   const bool is_down = (next.failed_for > 0 || (next.restarts > 0 && next.lost != Culprit())) &&
                        std::ranges::none_of(now.members, [](const Member& m) { return m.is_alive(); });
   if (next.restarts < kRestarts && !is_down) return;

@@ -1,4 +1,4 @@
-// What the search for stalls and slow links hands from one report to the next.
+// Whether the job has been moving, as one report hands it to the next.
 #pragma once
 
 #include "base/pack.hpp"
@@ -6,7 +6,10 @@
 namespace holdup::analysis {
 
 struct StallPast {
-  MSGPACK_DEFINE()
+  bool halted = false;  // a part of the job stood still in the last window, whether or not a root was found
+  int kept_rate = 0;    // windows of the present harm in which its throughput was as usual, up to kRateSteps
+
+  MSGPACK_DEFINE(halted, kept_rate)
 };
 
 }  // namespace holdup::analysis

@@ -100,7 +100,7 @@ Past after_acceptance(Past past) {
   for (Member& member : past.members) {
     if (starved) member.heard = member.outputs = member.input = {};
   }
-  past.to_accept = past.stopped && past.harmed && !starved;
+  past.to_accept = (past.stall.halted || (past.stopped && past.harmed)) && !starved;
   if (past.to_accept) return past;
   return {.members = std::move(past.members),
           .arrears = std::move(past.arrears),
