@@ -191,5 +191,18 @@ TEST_F(Overload, IsNotALedgerThatIsAway) {
   expect_nothing_shed_through(60);
 }
 
+TEST_F(Overload, EndsForAJobOfAFleetThoughItSendsItsSlicesInBatches) {
+  for (auto& [address, peer] : peers) peer.settings.fleet_above = 0;
+  kill_peers();
+  start_peers();
+  at(2 * kLaunched);
+  start_jobs();
+  load_links(3);
+  at(kOnset + 20);
+  load_links(0);
+  ASSERT_GT(report(kOnset + 19).shed, 0);
+  for (int window = kOnset + 50; window < kOnset + 70; ++window) ASSERT_EQ(report(window).shed, 0) << window;
+}
+
 }  // namespace
 }  // namespace holdup::peer

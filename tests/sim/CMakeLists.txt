@@ -32,6 +32,7 @@ else()
   add_test(NAME sim_fleet_placed COMMAND simulate --fleet --placed 1 40)
   add_test(NAME sim_fleet_upkeep COMMAND simulate --fleet --upkeep 1 20)
   add_test(NAME sim_fleet_elastic COMMAND simulate --fleet --elastic 1 20)
+  add_test(NAME sim_fleet_overload COMMAND simulate --fleet --overload 1 15)
   add_test(NAME sim_give_up_as_an_outage_ends COMMAND simulate 57030686 1)
   # Each of these once lost copies.
   foreach(seed 41009408 41013092 41016108 73001955)

@@ -42,7 +42,7 @@ struct Lot {
   std::size_t bytes = 0;
   StreamId stream = 0;       // 0 until it is first sent; from then on its parcels never change or move
   StreamId divided_for = 0;  // the stream in which its parcels are known to share a shard
-  Nanos ready_at = 0;        // when it was begun, in cluster time
+  Nanos ready_at = 0;        // when it was begun, in cluster time, and as much later as it is held back
   Nanos held_until = 0;      // its first send waits so long, to spread the sources of a split job
   std::array<Attempt, wire::kMostHolders> attempts;
 };

@@ -36,6 +36,12 @@ Nanos spread_of(const Lot& lot, const wire::Span& span, StreamId stream) {
   return kBeat * (kSpreadBeats * (key.worker % range) / range);
 }
 
+// Peers time a delivery from `ready_at`, and the source's own wait is no sign of an overload.
+void hold_back(Lot& lot, Nanos now, Nanos time) {
+  lot.ready_at += time - std::max<Nanos>(lot.held_until - now, 0);
+  lot.held_until = now + time;
+}
+
 // What a holder has done with the parcels that are not yet settled.
 AttemptState standing(const Lot& lot, int holder) {
   AttemptState state = AttemptState::stored;
@@ -127,9 +133,9 @@ void Dispatcher::gather(std::size_t room_bytes) {
   const bool ends = std::ranges::any_of(newest.parcels, [](const Parcel& parcel) { return parcel.header.final; });
   if (to_come == 0 || ends || backlog_.bytes() > std::min(room_bytes, kMostGatheredBytes)) {
     for (auto lot = backlog_.lots().lower_bound({first, 0}); lot != backlog_.lots().end(); ++lot)
-      lot->second.held_until = loop_.now();
+      hold_back(lot->second, loop_.now(), 0);
   } else if (newest.stream == 0 && newest.held_until == 0) {
-    newest.held_until = loop_.now() + (to_come + 1) * kSliceLength;
+    hold_back(newest, loop_.now(), (to_come + 1) * kSliceLength);
   }
 }
 
@@ -168,7 +174,7 @@ void Dispatcher::dispatch(Backlog::Lots::iterator lot, const wire::Span& span, C
   const Nanos now = loop_.now(), slow_after = directory_.slow_after();
   if (lot->second.stream != 0) backlog_.address(lot, stream_);
   if (const Nanos spread = spread_of(lot->second, span, stream_); spread > 0 && lot->second.held_until == 0)
-    lot->second.held_until = now + spread - kBeat / 2;
+    hold_back(lot->second, now, spread - kBeat / 2);
   if (now < lot->second.held_until) return;
   const wire::Shard shard = span.shard_of(stream_, lot->second.parcels.front().header.key.worker);
   const wire::Holders holders = span.holders(stream_, lot->first.first, shard);
