@@ -30,6 +30,9 @@ wire::Task<wire::Locate::Reply> Planner::locate(wire::Locate request) {
        span = context_.ledger().span_from(span->last + 1)) {
     reply.spans.push_back(*span);
   }
+  // This peer may be cut off, and the only one that the source knows.
+  if (reply.spans.empty() && !context_.ledger().spans.empty())
+    reply.spans.push_back(*context_.ledger().spans.rbegin()->second);
   if (const auto time = context_.roll.time()) {
     reply.time = time->now;
     reply.uncertainty = time->uncertainty;

@@ -68,8 +68,8 @@ struct Locate {
   struct Reply {
     Nanos time = 0;  // cluster time as the reply was made; 0 until this peer knows it
     Nanos uncertainty = 0;
-    // The first few spans that end at or after `from`, in order; none if this peer has not read the ledger. A window
-    // from `from` on that lies before one of them, and in none, will never have a span.
+    // The first few spans that end at or after `from`, in order, or else the latest; none if this peer has not read the
+    // ledger. A window from `from` on that lies before one of them, and in none, will never have a span.
     std::vector<Span> spans;
     // The job's, if it is known. A source whose holders are lost has no reply to a Put to learn this from.
     StreamId stream = 0;

@@ -23,11 +23,11 @@ void Caller::note_outcome(const wire::Address& peer, Nanos sent, bool answered, 
 }
 
 std::optional<wire::Address> Caller::adviser(std::uint64_t turn) {
-  std::vector<wire::Address> up;
+  std::vector<wire::Address> up, stale;
   for (const auto& [address, health] : directory_.peers()) {
-    if (!health.down) up.push_back(address);
+    if (!health.down) (loop_.now() < health.stale_until ? stale : up).push_back(address);
   }
-  if (up.empty()) return std::nullopt;
+  if (up.empty()) return stale.empty() ? std::nullopt : std::optional(stale[(first_adviser_ + turn) % stale.size()]);
   return up[(first_adviser_ % up.size() + turn % std::min(up.size(), kAdvisers)) % up.size()];
 }
 

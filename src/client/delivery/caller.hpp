@@ -35,7 +35,7 @@ class Caller {
   }
 
   // The few peers that this source asks in turn for the time and the spans, and to file its hellos. Each source has its
-  // own. None if all are down.
+  // own, and passes over those that lack the spans. None if all are down.
   std::optional<wire::Address> adviser(std::uint64_t turn);
   // False once every known peer has failed, or none has answered for a while.
   bool answering() const;

@@ -38,9 +38,10 @@ class PeerHealth {
   Nanos longest_put() const { return longest_put_; }
   bool idle() const { return puts_.empty(); }
 
-  bool down = false;   // its last call failed; only probes go to it
-  Nanos asked_at = 0;  // for the time and the spans
-  bool met = false;    // it has told the time
+  bool down = false;      // its last call failed; only probes go to it
+  Nanos asked_at = 0;     // for the time and the spans
+  Nanos stale_until = 0;  // it lacked the spans that were asked for, so others are asked until then
+  bool met = false;       // it has told the time
 
  private:
   void write_off_before(Nanos sent);

@@ -6,6 +6,7 @@ namespace {
 constexpr Nanos kLocateTimeout = 2 * kSecond;
 constexpr Nanos kLocateEvery = 500 * kMillisecond, kUrgentLocateEvery = 100 * kMillisecond;
 constexpr Nanos kProbeEvery = 250 * kMillisecond, kAskAllAfter = 250 * kMillisecond;
+constexpr Nanos kStaleFor = 2 * kSecond;
 
 }  // namespace
 
@@ -24,7 +25,11 @@ void Locator::locate(const wire::Address& peer) {
   directory_.peer(peer).asked_at = caller_.loop().now();
   const wire::Locate time_and_spans{from, job_, hooks_.sources()};
   caller_.ask(peer, time_and_spans, kLocateTimeout, [=, this](const std::optional<wire::Locate::Reply>& reply) {
-    if (!reply || reply->time == 0) return;
+    if (!reply) return;
+    const bool stale =
+        reply->time == 0 || reply->spans.empty() || reply->spans.back().last < std::min(from, window_at(reply->time));
+    directory_.peer(peer).stale_until = caller_.loop().now() + (stale ? kStaleFor : 0);
+    if (reply->time == 0) return;
     // The first round trips include the handshake, all on the way out, which would put the clock ahead.
     if (!std::exchange(directory_.peer(peer).met, true)) return locate(peer);
     if (!had_met) return;
