@@ -7,11 +7,13 @@
 #include "analysis/cost.hpp"
 #include "assembler/grouping.hpp"
 #include "assembler/opening.hpp"
+#include "assembler/planner.hpp"
 #include "base/limits.hpp"
 #include "cluster/canvass.hpp"
 #include "cluster/keepers.hpp"
 #include "cluster/statements.hpp"
 #include "segment/envelope.hpp"
+#include "segment/names.hpp"
 #include "wire/memory_pool.hpp"
 
 namespace holdup::assembler {
@@ -28,6 +30,7 @@ constexpr Nanos kPutAgainAfter = 10 * kMillisecond;
 constexpr Nanos kHelloPutTimeout = 3 * kSecond;
 // With these, a job's table has room in the ledger beside a manifest.
 constexpr std::size_t kMaxSources = 2 * kMaxWorkers, kMaxLaunches = 16;
+constexpr const char* kHoldersInDoubt = "the holders of the job's first windows are slow to answer";
 
 wire::Hello::Reply defer(std::string reason) { return {.status = HelloStatus::retry, .reason = std::move(reason)}; }
 
@@ -66,12 +69,12 @@ wire::Task<wire::Hello::Reply> Registrar::hello(wire::Hello request) {
   // What was damaged on its way may be sent again.
   for (const Blob& blob : request.blobs) segment::verify_stored(blob.view());
   try {
-    if (request.job.empty() || request.job.size() > kMaxNameBytes) {
-      throw Error(fmt::format("a job's name must have 1 to {} bytes", kMaxNameBytes));
-    }
+    if (request.job.empty()) throw Error("the job needs a name");
+    segment::check_given_name(request.job, "the job's name");
     if (request.blobs.size() != 1) throw Error("a hello must have one statement");
     filing.envelope = request.blobs.front();
     filing.statement = cluster::open_envelope(filing.envelope.view());
+    segment::check_given_name(filing.statement.launch.run, "the run");
     if (filing.statement.kind == wire::Statement::Kind::watermark) throw Error("a watermark is not a hello");
   } catch (const Error& error) {
     co_return wire::Hello::Reply{.status = HelloStatus::refused, .reason = error.what()};
@@ -120,8 +123,12 @@ wire::Task<std::string> Registrar::open(const Filing& filing) {
     if (std::string reason = obstacle(filing); !reason.empty()) co_return reason;
     const bool known = context_.ledger().job(filing.job) != nullptr;
     ledger::Transaction change;
-    if (known) change = open_job(context_.ledger(), filing.job, filing.statement, context_.open_window());
-    if (known && change.writes.empty()) co_return "";
+    if (known) {
+      const auto hello = within_reach(filing, context_.ledger().job(filing.job)->record->stream);
+      if (!hello) co_return kHoldersInDoubt;
+      change = open_job(context_.ledger(), filing.job, *hello, context_.open_window());
+      if (change.writes.empty()) co_return "";
+    }
     if (context_.loop.now() >= filing.deadline) co_return "the job is being opened";
     // A thousand sources say hello at once, and one commit serves them all.
     if (const auto [waiters, first] = changing_.try_emplace(filing.job); !first) {
@@ -130,31 +137,62 @@ wire::Task<std::string> Registrar::open(const Filing& filing) {
       co_await done;
       continue;
     }
-    bool tried = true;
+    std::string hindrance;
     if (known) {
       co_await context_.mirror.commit(std::move(change));
     } else {
-      tried = co_await create(filing);
+      hindrance = co_await create(filing);
     }
     const auto changed = changing_.extract(filing.job);
     for (const wire::Promise<bool>& waiter : changed.mapped()) waiter.set(true);
-    if (!tried) co_return "the peers that may have this job's earlier reports do not answer";
+    if (!hindrance.empty()) co_return hindrance;
   }
 }
 
-wire::Task<bool> Registrar::create(const Filing& filing) {
+std::optional<wire::Statement> Registrar::within_reach(const Filing& filing, StreamId stream) const {
+  const cluster::LedgerState& ledger = context_.ledger();
+  const auto responsive = [this](const wire::Address& peer) { return context_.roll.responsive(peer); };
+  const auto live = [this](const wire::Address& peer) { return context_.roll.health(peer).has_value(); };
+  // A seat that was left before the job opens is vacant, and votes.
+  const auto has_quorums = [&](WindowId window, const auto& is_there) {
+    const cluster::Ref<wire::Span> span = ledger.span_of(window);
+    const auto votes = [&](const wire::Seat& seat) { return !ledger.occupied(seat) || is_there(seat.peer); };
+    const auto has_quorum = [&](const wire::Span::Part& part) {
+      return std::ranges::count_if(part.holders, votes) >= span->quorum();
+    };
+    return !span || std::ranges::all_of(span->seats, votes) ||
+           std::ranges::all_of(span->parts_of(stream, window), has_quorum);
+  };
+  wire::Statement hello = filing.statement;
+  const cluster::Job* job = ledger.job(filing.job);
+  const bool has_windows = job != nullptr && !job->record->is_closed();
+  // While not even the present has its holders, the cluster waits for them, and so does the job's backlog.
+  if ((has_windows && !job->record->may_reach_back()) || !has_quorums(ledger.spans_end(), responsive)) return hello;
+  const WindowId earliest = std::max(hello.window, context_.open_window() - Planner::kReachBackWindows);
+  for (WindowId window = (has_windows ? job->record->first : ledger.spans_end()) - 1; window >= earliest; --window) {
+    if (has_quorums(window, responsive)) continue;
+    if (has_quorums(window, live)) return std::nullopt;
+    hello.window = window + 1;
+    break;
+  }
+  return hello;
+}
+
+wire::Task<std::string> Registrar::create(const Filing& filing) {
   std::optional<store::Published> last;
   if (context_.ledger().expired != 0) {
     const cluster::Recall recall{.job = filing.job, .last = true};
     const auto replies = co_await cluster::recall_forgotten(context_, recall);
-    if (!replies) co_return false;
+    if (!replies) co_return "the peers that may have this job's earlier reports do not answer";
     last = latest_report(*replies, context_.ledger().expired);
   }
   const WindowId now = context_.open_window();
-  if (now == 0 || context_.ledger().job(filing.job) != nullptr) co_return true;
+  if (now == 0 || context_.ledger().job(filing.job) != nullptr) co_return "";
   const StreamId stream = stream_for(filing.job, now, context_.loop.random());
-  co_await context_.mirror.commit(create_job(context_.ledger(), filing.job, stream, filing.statement, now, last));
-  co_return true;
+  const std::optional<wire::Statement> hello = within_reach(filing, stream);
+  if (!hello) co_return kHoldersInDoubt;
+  co_await context_.mirror.commit(create_job(context_.ledger(), filing.job, stream, *hello, now, last));
+  co_return "";
 }
 
 wire::Task<wire::Hello::Reply> Registrar::file(const Filing& filing) {

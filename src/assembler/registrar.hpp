@@ -32,8 +32,11 @@ class Registrar {
   std::string obstacle(const Filing& filing) const;
   // Returns why the job is not open for the hello, or nothing.
   wire::Task<std::string> open(const Filing& filing);
-  // False if it is unknown where a forgotten job left off.
-  wire::Task<bool> create(const Filing& filing);
+  // The hello, with its first window put after any that has lost too many holders to be sealed. The cluster has gone
+  // on without those peers, and a job that began there would wait for them for good. Nothing while that is in doubt.
+  std::optional<wire::Statement> within_reach(const Filing& filing, StreamId stream) const;
+  // Returns why it could not try, or nothing.
+  wire::Task<std::string> create(const Filing& filing);
   wire::Task<wire::Hello::Reply> file(const Filing& filing);
   // `stored` if two holders have it, `sealed` if the next window is to be tried, and otherwise `retry`.
   wire::Task<wire::PutStatus> put(const Filing& filing, StreamId stream, cluster::Ref<wire::Span> span,

@@ -7,6 +7,7 @@
 #include "base/limits.hpp"
 #include "cluster/statements.hpp"
 #include "segment/envelope.hpp"
+#include "segment/names.hpp"
 
 namespace holdup::holder {
 namespace {
@@ -33,20 +34,6 @@ void count_lives(Filed& filed, const wire::Statement& statement) {
   if (filed.admitted_lives + more > wire::kMaxStatedLives) throw Error(cluster::too_many_workers());
   filed.admitted_lives += more;
   known += more;
-}
-
-// About how much a holder has yet to take of the undecided windows before `window`.
-std::uint64_t bytes_due_before(const OpenStream& stream, WindowId window, const wire::Span& span) {
-  std::uint64_t usual_segments = stream.senders * kSlicesPerWindow;
-  if (span.rotates(stream.record->stream)) usual_segments = usual_segments * span.quorum() / span.seats.size();
-  std::uint64_t due = usual_segments * static_cast<std::uint64_t>(window - stream.record->next);
-  std::uint64_t segments = 0, bytes = 0;
-  for (const auto& [id, open] : stream.windows) {
-    if (id >= stream.record->next && id < window) due -= std::min(open.admitted.segments(), usual_segments);
-    segments += open.admitted.segments();
-    bytes += open.admitted.bytes();
-  }
-  return segments == 0 ? 0 : due * (bytes / segments);
 }
 
 std::string notice_for(const cluster::SourceTable& table, wire::SourceId id) {
@@ -124,6 +111,7 @@ PutStatus Admission::admit_segment(const wire::Put& request, const Committer::It
 
 PutStatus Admission::admit_statement(const Committer::Item& item, Batch& batch) {
   wire::Statement statement = cluster::open_envelope(item.bytes.view());
+  segment::check_given_name(statement.launch.run, "the run");
   if (const PutStatus status = status_of(item.stream, item.header.slice, item.header.key.worker);
       status != PutStatus::stored)
     return status;
@@ -148,7 +136,7 @@ std::optional<std::uint64_t> Admission::room_after(OpenStream& stream, WindowId 
   const cluster::Job* job = context_.ledger().job(stream.name);
   const bool all_published = job != nullptr && job->manifests.upper_bound(job->head) == job->manifests.end();
   const Claim claim = all_published && window == record.next ? Claim::urgent : Claim::usual;
-  const std::uint64_t due = bytes_due_before(stream, window, *context_.ledger().span_of(window));
+  const std::uint64_t due = stream.bytes_due_before(window, *context_.ledger().span_of(window), context_.self);
   if (const auto left = committer_.room_after(record.stream, bytes + due, claim)) return left;
   const bool stuck =
       all_published && store_.room_for(record.stream, Claim::urgent) < (claim == Claim::urgent ? bytes : 1);

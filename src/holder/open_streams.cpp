@@ -54,6 +54,19 @@ void OpenStream::count_senders(Nanos now) {
   senders = std::max<std::uint64_t>(sending, table->reopened ? table->current().launch.workers : 0);
 }
 
+std::uint64_t OpenStream::bytes_due_before(WindowId window, const wire::Span& span, const wire::Seat& holder) const {
+  const double share = span.share_of(holder, record->stream);
+  const auto usual_segments = static_cast<std::uint64_t>(share * static_cast<double>(senders * kSlicesPerWindow));
+  std::uint64_t due = usual_segments * static_cast<std::uint64_t>(window - record->next);
+  std::uint64_t segments = 0, bytes = 0;
+  for (const auto& [id, open] : windows) {
+    if (id >= record->next && id < window) due -= std::min(open.admitted.segments(), usual_segments);
+    segments += open.admitted.segments();
+    bytes += open.admitted.bytes();
+  }
+  return segments == 0 ? 0 : due * (bytes / segments);
+}
+
 std::vector<cluster::Turnout> OpenStream::turnouts(WindowId window) const {
   std::vector<cluster::Turnout> all;
   if (windows.contains(window)) all = windows.at(window).filed.elastic;

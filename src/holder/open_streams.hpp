@@ -56,6 +56,8 @@ struct OpenStream {
 
   void follow(const cluster::Job& job);
   void count_senders(Nanos now);
+  // About how much the holder has yet to take of the undecided windows before this one, which is in that span.
+  std::uint64_t bytes_due_before(WindowId window, const wire::Span& span, const wire::Seat& holder) const;
   // It may hold the statements of later windows, and none of this one.
   std::vector<cluster::Turnout> turnouts(WindowId window) const;
 };

@@ -81,6 +81,16 @@ bool Span::is_holder(const Seat& seat, StreamId stream, SliceId slice, Shard sha
                              [&](std::uint16_t place) { return seats[place] == seat; });
 }
 
+double Span::share_of(const Seat& holder, StreamId stream) const {
+  const Split* split = split_of(*this, stream);
+  if (split == nullptr) return group_of(stream) ? 1 : quorum() / static_cast<double>(seats.size());
+  const auto is_sent = [&](const HolderSet& set) {
+    return std::any_of(set.begin(), set.begin() + quorum(),
+                       [&](std::uint16_t place) { return seats[place] == holder; });
+  };
+  return static_cast<double>(std::ranges::count_if(split->shards, is_sent)) / static_cast<double>(split->shards.size());
+}
+
 std::vector<Span::Part> Span::parts_of(StreamId stream, WindowId window) const {
   std::vector<Part> parts;
   for (SliceId slice = first_slice(window); slice < first_slice(window + 1); ++slice) {

@@ -96,11 +96,12 @@ struct Span {
   Shard shard_of(StreamId stream, WorkerId worker) const;
   // `stream % groups.size()`, if the job is grouped.
   std::optional<GroupId> group_of(StreamId stream) const;
-  bool rotates(StreamId stream) const { return !group_of(stream) && !splits.contains(stream); }
 
   Holders holders(StreamId stream, SliceId slice, Shard shard = 0) const;
   Holders holders_of_group(GroupId group) const;
   bool is_holder(const Seat& seat, StreamId stream, SliceId slice, Shard shard = 0) const;
+  // About what part of the job's segments a holder is sent, while none is slow.
+  double share_of(const Seat& holder, StreamId stream) const;
   // By slice, and then by shard.
   std::vector<Part> parts_of(StreamId stream, WindowId window) const;
   // The holders of any of those.
