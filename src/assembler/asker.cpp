@@ -90,6 +90,7 @@ wire::Task<std::optional<std::string>> Asker::ask(cluster::Ask request, const Gi
       ++tried;
       tried_at = context_.loop.now();
     } else if (std::ranges::none_of(pending, live)) {
+      has_failed_ = true;
       co_return std::nullopt;
     }
     context_.loop.after(kWakeEvery, [woken] { woken.set(false); });
@@ -101,7 +102,8 @@ wire::Task<std::optional<std::string>> Asker::ask(cluster::Ask request, const Gi
 wire::Task<std::optional<std::vector<std::string>>> Asker::ask_all(std::vector<cluster::Ask> requests, GiveUp give_up) {
   // An early answer's manifest is not in the ledger, and its work must keep nobody from publishing the window.
   const bool is_sealed = manifest_->revision != 0;
-  const auto claim = is_sealed ? context_.roll.claim({manifest_->stream, manifest_->spec.window}) : nullptr;
+  const auto claim =
+      is_sealed && !has_failed_ ? context_.roll.claim({manifest_->stream, manifest_->spec.window}) : nullptr;
   std::vector<std::string> answers(requests.size());
   std::size_t awaited = requests.size();
   const wire::Promise<bool> all_answered;

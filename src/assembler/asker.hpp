@@ -30,6 +30,7 @@ class Asker {
   cluster::Ref<cluster::Manifest> manifest_;
   std::map<SliceId, wire::Address> answered_by_;
   wire::Address last_to_answer_;
+  bool has_failed_ = false;  // to get an answer. Another peer may do better, so this one claims the window no more
 };
 
 }  // namespace holdup::assembler

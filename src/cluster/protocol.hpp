@@ -62,9 +62,10 @@ struct Health {
   bool short_of_room = false;                    // it seconds a peer that asks for a higher floor
   std::map<StreamId, Strain> strains;            // of the large jobs that it has a part in
   bool votes = false;                            // it runs a member of the ledger, which does
+  bool cut_off = false;  // it cannot call more of the peers that call it than the cluster can do without
   MSGPACK_DEFINE(boot, following, accepting, current, ready, drained_onto, archived, damaged, slow_disk, repaired,
                  stalled, most_stalled, decoding_wait, why_not_ready, drain_awaits, disk_full, regained, shed_spares,
-                 compared, pin_trouble, no_room_for, room_bytes, live_bytes, short_of_room, strains, votes)
+                 compared, pin_trouble, no_room_for, room_bytes, live_bytes, short_of_room, strains, votes, cut_off)
 };
 
 // One window's analysis.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/median.hpp"
+#include "cluster/redundancy.hpp"
 
 namespace holdup::cluster {
 namespace {
@@ -10,6 +11,8 @@ namespace {
 constexpr Nanos kPingTimeout = 2 * kSecond;
 constexpr Nanos kOverdueAfter = 250 * kMillisecond;
 constexpr int kOverdueFactor = 4;
+// A link works one way only if a peer goes on pinging for this long, beyond the time between pings, and answers none.
+constexpr Nanos kOneWayAfter = 500 * kMillisecond;
 
 // A peer is slow if a measure of it is past its bound here, and this many times that of most others.
 constexpr double kSlowFactor = 3;
@@ -58,6 +61,7 @@ Health& Roll::own_health() {
 }
 
 wire::Task<Ping::Reply> Roll::answer(Ping request) {
+  if (!responsive(request.from.peer)) own_.cut_off = is_cut_off();
   Ping::Reply reply{loop_.wall(), own_health(), stalled_for(), {claims_.begin(), claims_.end()}, mirror_.home()};
   const auto is_read = [](const auto& each) { return each.second.clock.best().has_value(); };
   if (const auto known = time(); known && std::ranges::count_if(neighbours_, is_read) >= 2)
@@ -65,6 +69,8 @@ wire::Task<Ping::Reply> Roll::answer(Ping request) {
   pinged_at_ = loop_.now();
   Caller& caller = callers_[request.from.peer];
   if (std::exchange(caller.boot, request.from.boot) != request.from.boot) caller.since = loop_.now();
+  if (loop_.now() - std::exchange(caller.pinged_at, loop_.now()) > ping_interval() + kOneWayAfter)
+    caller.steady_since = loop_.now();
   caller.lease_until = loop_.now() + lease_length();
   caller.heard_spares = request.heard_boot == own_.boot ? request.heard_spares : 0;
   reply.sole_for = loop_.now() - caller.since;
@@ -151,6 +157,7 @@ wire::Task<> Roll::watch(wire::Address peer) {
       neighbour.health = reply->health;
       neighbour.lease_until = sent + lease_length();
       neighbour.heard_at = awake_for();
+      neighbour.answered_at = loop_.now();
       neighbour.claimed = reply->claimed;
       neighbour.sole_for = reply->sole_for;
       neighbour.correction = reply->correction;
@@ -158,6 +165,7 @@ wire::Task<> Roll::watch(wire::Address peer) {
       neighbour.note_trip(loop_.now() - sent, own_stall + std::max<Nanos>(theirs, 0));
       neighbour.clock.add(sent, loop_.now(), reply->wall);
     }
+    own_.cut_off = is_cut_off();
     co_await wire::sleep(loop_, ping_interval());
   }
   neighbours_.erase(peer);
@@ -292,7 +300,22 @@ bool Roll::slow_machine(const wire::Address& peer) const {
          (its.decoding_wait > kLongestDecodingWait && stands_out(its.decoding_wait, of_others(&Health::decoding_wait)));
 }
 
-bool Roll::near(const wire::Address& peer) const { return responsive(peer) && !slow_link(peer) && !slow_machine(peer); }
+// The others cannot see this for themselves, as their own calls to this peer are answered.
+bool Roll::is_cut_off() const {
+  std::vector<wire::Address> unreached;
+  for (const auto& [peer, caller] : callers_) {
+    const auto neighbour = neighbours_.find(peer);
+    if (neighbour == neighbours_.end() || loop_.now() >= caller.lease_until) continue;
+    const Nanos unanswered_since = std::max({caller.since, caller.steady_since, neighbour->second.answered_at});
+    if (caller.pinged_at - unanswered_since > ping_interval() + kOneWayAfter && !responsive(peer))
+      unreached.push_back(peer);
+  }
+  return !unreached.empty() && Redundancy(mirror_.state()).enough(unreached);
+}
+
+bool Roll::near(const wire::Address& peer) const {
+  return responsive(peer) && !health(peer)->cut_off && !slow_link(peer) && !slow_machine(peer);
+}
 
 std::vector<wire::Address> Roll::responsive_peers() const {
   std::vector<wire::Address> result;

@@ -58,9 +58,10 @@ class Roll {
   Nanos overdue_after() const;
   // Whether it is live and has no ping overdue, so that an answer is worth waiting for.
   bool responsive(const wire::Address& peer) const;
-  // Whether it is responsive and not slow, so that work can go to it. This peer may find that it is not. This is the
-  // one judgement of a slow peer: some symptom of it is both bad in itself, and several times that of most others.
-  // It is compared with the worst that they have lately been, since work that is moved from a busy peer is done twice.
+  // Whether it is responsive, and neither cut off nor slow, so that work can go to it. This peer may find that it is
+  // not. This is the one judgement of a slow peer: some symptom of it is both bad in itself, and several times that of
+  // most others. It is compared with the worst that they have lately been, since work that is moved from a busy peer is
+  // done twice.
   bool near(const wire::Address& peer) const;
   // Whether it is near, and its disk keeps up.
   bool quick(const wire::Address& peer) const { return near(peer) && !health(peer)->slow_disk; }
@@ -83,6 +84,7 @@ class Roll {
     Nanos sole_for = 0;              // as in its last reply
     Nanos lease_until = 0;           // of `health`
     Nanos heard_at = 0;              // by `awake_for`; at first, when pings began
+    Nanos answered_at = 0;           // its last ping, by the loop's clock
     std::optional<Nanos> ping_sent;  // while one is unanswered
     Nanos stalled_at_ping = 0;       // this peer's own `stalled_for` then
     Nanos longest_trip = 0;          // lately
@@ -99,8 +101,9 @@ class Roll {
   };
 
   struct Caller {
-    std::uint64_t boot = 0;  // that last pinged
-    Nanos since = 0;         // that boot has
+    std::uint64_t boot = 0;                 // that last pinged
+    Nanos since = 0;                        // that boot has
+    Nanos pinged_at = 0, steady_since = 0;  // the second is when it last began to ping, after a gap
     Nanos lease_until = 0;
     std::uint64_t heard_spares = 0;  // this peer's `shed_spares`, as the caller has it
   };
@@ -115,6 +118,7 @@ class Roll {
   // The upper median of a measure over the live peers but one; nothing if there are none. `measure` may pass one over.
   template <class Measure>
   std::optional<double> usual(const wire::Address& except, Measure measure) const;
+  bool is_cut_off() const;
   bool slow_link(const wire::Address& peer) const;
   bool slow_machine(const wire::Address& peer) const;
   std::optional<Time> time_by_hearsay() const;

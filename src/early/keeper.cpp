@@ -32,7 +32,7 @@ std::vector<wire::Address> Keeper::line_of(StreamId stream) const {
   std::vector<wire::Address> line;
   for (std::size_t i = 0; i < peers.size() && line.size() < kLineLength; ++i) {
     const wire::Address& peer = *peers[(stream + i) % peers.size()];
-    if (context_.roll.responsive(peer)) line.push_back(peer);
+    if (context_.roll.responsive(peer) && !context_.roll.health(peer)->cut_off) line.push_back(peer);
   }
   return line;
 }

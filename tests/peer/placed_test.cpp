@@ -24,6 +24,19 @@ class Placed : public Lives {
   wire::Span span_of(int window) const {
     return unpack<wire::Span>(*stage.ledger.contents().at(cluster::keys::span(first + window)).value);
   }
+
+  // Each letter is a peer.
+  void bar_calls(std::string_view from, std::string_view to) {
+    for (const char caller : from) {
+      for (const char called : to) stage.fabric.bar_calls({caller}, {called});
+    }
+  }
+  void expect_prompt_reports(int from, int to, double within) {
+    for (int window = from; window <= to; ++window) {
+      ASSERT_TRUE(report(window).complete) << window;
+      ASSERT_LT(published_after(window), within) << window;
+    }
+  }
 };
 
 TEST_F(Placed, TwoVotesOfFiveSealNothing) {
@@ -86,6 +99,64 @@ TEST_F(Placed, AZoneThatIsCutOffDoesNotTakeTheOthersEventsForGone) {
   scope.spawn(look());
   stage.world.run_for(3 * kSecond);
   EXPECT_TRUE(!coverage.whole && coverage.out_of_reach);
+}
+
+TEST_F(Placed, AZoneThatCannotCallOutLosesItsTurns) {
+  lay_out("xxxyyyzzz", 1);
+  launch({"run", 1}, {0});
+  at(10);
+  bar_calls("def", "abcghi");
+  expect_prompt_reports(10, 15, 4);
+  expect_prompt_reports(16, 35, 0.5);
+}
+
+TEST_F(Placed, TwoPeersOfFiveThatCannotCallOutLoseTheirTurns) {
+  lay_out("-----", 2);
+  launch({"run", 1}, {0});
+  at(10);
+  bar_calls("cd", "abe");
+  expect_prompt_reports(10, 15, 4);
+  expect_prompt_reports(16, 30, 0.5);
+}
+
+TEST_F(Placed, TheOthersKeepTheirTurnsBesideAZoneThatCannotBeCalled) {
+  lay_out("xxxyyyzzz", 1);
+  launch({"run", 1}, {0});
+  at(10);
+  stage.fabric.bars_reject = false;
+  bar_calls("abcghi", "def");
+  expect_prompt_reports(10, 15, 4);
+  expect_prompt_reports(16, 30, 0.5);
+}
+
+TEST_F(Placed, SourcesFindTheSpansThoughAZoneThatTheyReachIsCutOff) {
+  lay_out("xxxyyyzzz", 1);
+  for (WorkerId worker = 0; worker < 30; ++worker) launch({"run", 30}, {worker});
+  at(12);
+  bar_calls("abc", "defghi");
+  bar_calls("defghi", "abc");
+  for (const char* peer : {"a", "b", "c"}) stage.fabric.cut(peer, sim::LedgerServer::kAddress);
+  at(17);
+  launch({"run", 1}, {0}, 0, "given only that zone");
+  expect_prompt_reports(12, 22, 4);
+  at(27);
+  EXPECT_FALSE(oracle.reports("given only that zone").empty());
+}
+
+TEST_F(Placed, ALateJobDoesNotBeginInWindowsWhoseHoldersHaveSinceDied) {
+  lay_out("-----", 1);
+  const Source& source = launch({"run", 1}, {0});
+  cut_off(source);
+  at(8);
+  peers.at("d").kill();
+  at(16);
+  peers.at("e").cut_power();
+  at(16.6);
+  reconnect(source);
+  at(40);
+  ASSERT_FALSE(oracle.reports("job").empty());
+  EXPECT_EQ(oracle.reports("job").begin()->second.missed.size(), 1);
+  expect_prompt_reports(30, 38, 1);
 }
 
 }  // namespace

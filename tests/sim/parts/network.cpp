@@ -95,6 +95,10 @@ void Network::call(const wire::Address& to, wire::Frame request, Nanos timeout, 
   loop_.after(timeout, [call] {
     if (call->respond) call->finish(wire::failure("no answer in time"));
   });
+  if (!fabric_.bars_.empty() && fabric_.bars_.contains({address_, call->to})) {
+    if (fabric_.bars_reject) loop_.after(fabric_.delay, [call] { call->finish(wire::failure("connection refused")); });
+    return;
+  }
   const auto send = [&fabric = fabric_, call] {
     fabric.carry(call->from, call->to, [&fabric, call] { fabric.deliver(call); });
   };

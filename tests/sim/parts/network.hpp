@@ -22,6 +22,10 @@ class Fabric {
   bool reaches(const wire::Address& from, const wire::Address& to) const {
     return cuts_.empty() || !cuts_.contains({from, to});
   }
+  // As a rule against outgoing connections: calls from the one to the other fail, and the other's are answered.
+  // Each bar is lifted on its own.
+  void bar_calls(const wire::Address& from, const wire::Address& to) { bars_.emplace(from, to); }
+  void allow_calls(const wire::Address& from, const wire::Address& to) { bars_.erase(bars_.find({from, to})); }
   // A machine without power refuses nothing: calls to it time out.
   void set_dark(const wire::Address& machine, bool dark);
   Nanos draw_delay(const wire::Address& from, const wire::Address& to);
@@ -29,6 +33,7 @@ class Fabric {
   Nanos delay = 200 * kMicrosecond;
   std::map<wire::Address, Nanos> extra_delay;  // to and from a machine
   std::map<wire::Address, Nanos> blob_time;    // by caller: each blob of a request takes so long on its link, in turn
+  bool bars_reject = true;                     // or else a barred call times out
   std::uint64_t loss_odds = 0;                 // one frame in so many vanishes
   std::uint64_t break_odds = 0;                // one frame in so many fails its call, whether or not it arrives
   // By caller and name: the machine that has the address which the caller's name service still gives for that name.
@@ -46,7 +51,7 @@ class Fabric {
 
   World& world_;
   std::map<wire::Address, Network*> listeners_;
-  std::multiset<Link> cuts_;
+  std::multiset<Link> cuts_, bars_;
   std::multimap<Link, std::pair<Nanos, World::Callback>> held_;  // since when
   std::map<Link, Nanos> free_at_;
   std::set<wire::Address> dark_;
