@@ -53,6 +53,21 @@ TEST(Split, RandomJobsAnswerAsIfWhole) {
   EXPECT_EQ(costs[Topic::audit].pulls, 0);
 }
 
+TEST(Split, APartThatReceivesNoMessageStillGivesItsStacks) {
+  Script script(8);
+  const std::vector<std::string_view> frames{"main:1", "layer:2"};
+  for (WorkerId rank = 0; rank < 8; ++rank) {
+    for (int step = 0; step < 10; ++step) {
+      script.run(rank, ms(100 * step) + 1, "layer", 1);
+      script[rank].vitals[ms(100 * step + 20)].samples.stacks = {segment::Stack::of(frames, 1, "")};
+      script.add(rank, ms(100 * step + 90 + rank), Kind::wait_group, 0, step);
+    }
+  }
+  CostsByTopic costs;
+  for (const Matching matching : {Matching::sampled, Matching::full})
+    expect_same_answers(script.cut(1), 4, matching, costs);
+}
+
 TEST(Split, AnAuditOfTooManyMessagesGathersTheSlice) {
   Script script(8);
   for (Nanos time = 0; time < ms(10); time += kMicrosecond) script.message(0, time, 7, time + 1);
