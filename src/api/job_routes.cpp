@@ -53,6 +53,7 @@ bool lacks_room(const peer::JobState& job, Nanos now) {
 
 std::string waiting_for(const Call& call, const peer::JobState& job) {
   if (!call.status.ready) return "this peer, which is not ready: " + call.status.why_not_ready;
+  if (is_ahead(job.published, call.status.time)) return "the peers' clocks, which have gone back";
   if (job.sealed > job.published && !lacks_room(job, call.status.time)) return "the peers to analyse its events";
   if (!job.no_room_on.empty()) return "room for its events on " + some_peers(job.no_room_on);
   std::vector<std::string> parts;
@@ -100,7 +101,7 @@ Entries own_entries(const Call& call, const JobFilter& wanted) {
         state = call.services.lookout.complete(std::move(state), call.status);
       // Waiting out the grace is no delay, and the latest report then still stands.
       const bool is_due_later = (state.waiting_for_returns || state.departed) && !lacks_room(state, now) &&
-                                is_fresh(state.reported_through(), now);
+                                !is_stale(state.reported_through(), now) && !is_ahead(state.published, now);
       job["starting"] = has_no_report_of_its_own && (is_due_later || report_age(state.next, now) <= kOverdueAfter);
       if (has_no_report_of_its_own || !is_due_later)
         job.update({{"overdue", true}, {"waiting_for", waiting_for(call, state)}});

@@ -35,7 +35,7 @@ bool Call::has_ended(const std::string& name) const {
 
 bool Call::has_aged_out(const std::string& name) const {
   const peer::JobState* state = status.job(name);
-  return state != nullptr && !state->running && state->published != 0 && !is_fresh(state->published, status.time) &&
+  return state != nullptr && !state->running && state->published != 0 && is_stale(state->published, status.time) &&
          status.serves(name) && !services.backend.reports().range(name);
 }
 

@@ -33,6 +33,20 @@ TEST(JobStates, AFirstReportThatNeverComesIsLate) {
   EXPECT_THAT(peer.get("/metrics"), testing::HasSubstr("report_age_seconds{job_name=\"j\"} 30\n"));
 }
 
+TEST(JobStates, AReportFromBeforeTheDateWentBackIsNotCurrent) {
+  TestPeer peer;
+  peer.publish("j", "...");
+  peer.backend.change([](peer::Status& status) {
+    status.time = window_start(kStart + 3 - 3600);
+    status.jobs = {{.job = "j", .running = true, .published = kStart + 2}};
+  });
+  const Json job = peer.json("/api/v1/jobs")["jobs"][0];
+  EXPECT_TRUE(job["overdue"] && !job["fresh"]) << job;
+  EXPECT_THAT(job.value("waiting_for", ""), testing::HasSubstr("clocks"));
+  EXPECT_THAT(peer.json("/api/v1/status")["problems"].dump(), testing::HasSubstr("have gone back"));
+  EXPECT_THAT(peer.get("/metrics"), testing::HasSubstr("report_age_seconds{job_name=\"j\"} 3600\n"));
+}
+
 TEST(JobStates, ReportsThatHaveAllAgedOutAreGone) {
   TestPeer peer;
   peer.backend.change([](peer::Status& status) {
