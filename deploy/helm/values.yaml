@@ -9,7 +9,7 @@ image:
 credentials: holdup-peer
 
 peers: 3
-# How many peers may fail at once. It cannot be changed later, and 2 needs five peers.
+# How many peers may fail at once. 2 needs five peers. The chart chooses the founders by it, so do not change it later.
 tolerate: 1
 # Values of the nodes' label topology.kubernetes.io/zone. With three or more, any one zone may be lost. The peers are
 # dealt out in this order, so it cannot be changed later.

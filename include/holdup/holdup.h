@@ -29,8 +29,8 @@ typedef struct holdup_options {
   size_t size;      /* sizeof(holdup_options) */
   const char* job;  /* the name that reports carry */
   uint32_t workers; /* in the whole job, numbered from 0; or 0 if they come and go, with any numbers below 2^31 */
-  /* The same in all processes of one launch of the job. A new value replaces the launch that is running. With none, a
-   * second launch waits for the first to stop. $HOLDUP_RUN overrides it. */
+  /* The same in all processes of one launch of the job. A launch with a new value replaces the running one once all
+   * its workers run. With none, it must wait for that one to stop, or run more workers. $HOLDUP_RUN overrides it. */
   const char* run;
   const char* cluster;     /* ADDR[,ADDR...]; by default $HOLDUP_CLUSTER, or else the one that `holdup up` starts */
   const char* credentials; /* a directory; by default $HOLDUP_CREDENTIALS */
