@@ -72,6 +72,21 @@ TEST(VirtualJob, AFaultInOneTensorGroupIsJudgedOverWholeSteps) {
   }
 }
 
+// Its epochs come to outlast a window, so the worker's input arrives in bursts.
+TEST(VirtualJob, AHotKeyThatHoldsAllTheSendersBackStaysNamed) {
+  for (const char* fault : {"skew:worker=5,factor=15,at=10s", "skew:worker=5,factor=60,at=10s"}) {
+    EXPECT_THAT(
+        answers(virtual_reports<synth::Timetable, synth::EventGenerator>(3000, 30, fault, 3, 1'800'000'000), 18),
+        testing::Each(testing::EndsWith(" skew 5")))
+        << fault;
+  }
+}
+
+TEST(VirtualJob, PausesThatDrawTheStepsOutAreNamedWithinTenSeconds) {
+  EXPECT_THAT(answers(training_reports("pause:worker=5,for=2s,every=4s,at=30s"), 40),
+              testing::Each(testing::EndsWith(" slow_worker 5")));
+}
+
 TEST(VirtualJob, OutputsThatComeLessOftenThanWindowsDoNotSwayTheThroughput) {
   constexpr Nanos kRound = 50 * kMillisecond;
   Script script(2);

@@ -115,7 +115,7 @@ void find_in_worker(const Case& now, Finding& finding) {
   const Evidence& evidence = finding.evidence;
   // A run that is given all the CPU time that it usually needs, and much more, does not lack a core.
   if (finding.certain && own.back() &&
-      worker.vitals.cpu_ns >=
+      worker.vitals.cpu_ns.value_or(0) - worker.vitals.runtime_pause_ns.value_or(0) >=
           std::max(times(kWindowLength, kAlike), times(evidence.typical * kMillisecond, kOverdue))) {
     finding.cause = Cause::stuck;
     return;
@@ -161,6 +161,23 @@ void find_in_worker(const Case& now, Finding& finding) {
   } else if (!finding.culprit.is_accused() && evidence.measure.starts_with("ns_")) {
     finding.computes = worker.vitals.cpu_ns >= times(time_lost(worker, evidence), kAlike);
   }
+}
+
+// Whether most of a stage's workers show the finding's cause, and would be about as quick as ever without it.
+bool befalls_whole_stage(const Case& now, const Finding& finding) {
+  if (!finding.evidence.measure.starts_with("ns_")) return false;
+  int alike = 0;
+  for (const WorkerId id : now.seen.ids()) {
+    const WorkerFacts& worker = now.seen.workers[id];
+    if (std::ranges::none_of(worker.uses, [&](const OpUse& use) { return now.seen.ops[use.op] == finding.op; }))
+      continue;
+    Finding own{.culprit = finding.culprit, .witness{id, kNobody}, .op = finding.op, .evidence = finding.evidence};
+    find_in_worker(now, own);
+    const Nanos busy = worker.total(&WorkerSummary::busy);
+    const Nanos computed = std::min(worker.vitals.cpu_ns.value_or(busy), times(busy, kOne - own.cause_part));
+    alike += own.cause == finding.cause && computed <= times(busy - time_lost(worker, own.evidence), kMarked) ? 1 : 0;
+  }
+  return 2 * alike > finding.members;
 }
 
 // A frame may end in its operator, as "Class.method in parse". The commonest operator comes first.
@@ -215,6 +232,25 @@ Nanos longest_turn(const Case& now, int worker) {
   const segment::Vitals& signs = now.seen.workers.at(worker).vitals;
   if (!signs.cpu_ns || signs.run_queue_ns < times(kWindowLength, kAlike)) return 0;
   return scale(kScheduling, *signs.run_queue_ns + *signs.cpu_ns, std::max(*signs.cpu_ns, kScheduling));
+}
+
+// Within one host there is no wire: a message is on its way while its ends encode it, copy it or wait for a core to do
+// so. If they did that for most of the time that it took, uneven delays say nothing against the network.
+bool is_work_of_its_ends(const Case& now, const Finding& finding) {
+  const auto link = now.seen.links.find(finding.witness);
+  if (link == now.seen.links.end() || finding.cause == Cause::packet_loss) return false;
+  const LinkDelays& delays = link->second;
+  const int host = now.members[delays.from].host;
+  if (host == kNobody || host != now.members[delays.to].host || delays.woken_most <= times(delays.least, kOverdue))
+    return false;
+  Nanos unrecorded = 0;
+  for (const WorkerId end : {delays.from, delays.to}) {
+    const WorkerFacts& worker = now.seen.workers[end];
+    const Nanos awake = worker.vitals.cpu_ns.value_or(0) + worker.vitals.run_queue_ns.value_or(0);
+    // A thread that spins while it waits is always awake.
+    if (of_window(awake) < kFlatOut) unrecorded += std::max<Nanos>(0, awake - worker.total(&WorkerSummary::busy));
+  }
+  return 2 * unrecorded >= delays.woken_sum;
 }
 
 // A machine that lacks CPU is late to send and to deliver, in its kernel too, though some messages get through as
@@ -294,7 +330,8 @@ void find_cause(const Case& now, Finding& finding) {
   const bool in_work = kind == Trouble::slow_worker || kind == Trouble::slow_operator || kind == Trouble::skew;
   if (finding.culprit.in_network() && finding.cause == Cause::unknown) {
     finding.cause = cause_in_link(now, finding);
-    if (an_end_lacks_cpu(now, finding)) finding.excess = finding.fresh = finding.since_start = finding.off_path = 0;
+    if (an_end_lacks_cpu(now, finding) || is_work_of_its_ends(now, finding))
+      finding.excess = finding.fresh = finding.since_start = finding.off_path = 0;
   }
   if (!in_work || finding.witness.first == kNobody) return;
   const bool outside = !split_op(finding.op).system.empty();
@@ -311,7 +348,7 @@ void find_cause(const Case& now, Finding& finding) {
   if (in_machine && kind == Trouble::slow_operator && (finding.members == 1 || finding.on_one_machine)) {
     finding.culprit = {Trouble::slow_worker, finding.witness.first};
     finding.pieces = {finding.witness};
-  } else if (in_machine && kind == Trouble::slow_operator && !outside) {
+  } else if (in_machine && kind == Trouble::slow_operator && !outside && !befalls_whole_stage(now, finding)) {
     finding.cause_part = 0;
     finding.cause = Cause::unknown;  // one instance's signs say nothing of the whole
   } else if (outside && !in_machine && kind != Trouble::skew) {
@@ -343,7 +380,8 @@ void learn_crowding(const Case& now, Past& next) {
 }
 
 bool restart_helps(const Finding& finding, int windows) {
-  if (finding.warming || finding.computes) return false;
+  const bool is_whole_stage = finding.culprit.kind == Trouble::slow_operator && finding.members > 1;
+  if (finding.warming || finding.computes || is_whole_stage) return false;
   switch (finding.cause) {
     case Cause::cpu_contention:
     case Cause::paused:

@@ -67,8 +67,11 @@ class DeadLinks : WaitGraph {
     const auto call = std::ranges::find_if(receiver.uses, [&](const OpUse& use) {
       return !split_op(seen_.ops[use.op]).system.empty() && use.done_runs > 0;
     });
-    // One that has since gone back to waiting, for longer than it pauses between calls, made its last call.
-    const bool calls = call != receiver.uses.end() && (call->done_runs > 1 || waiting(message.to) < kLongWait);
+    // One that has since gone back to waiting may have made the call for its last message, unless it began that long
+    // after the next was due.
+    const Nanos stopped = std::min(message.age, outputs.since());
+    const bool calls = call != receiver.uses.end() && (call->done_runs > 1 || waiting(message.to) < kLongWait ||
+                                                       stopped > waiting(message.to) + call->done_time + kPatience / 2);
     if (!calls && !was_so) return std::nullopt;
     Finding finding = root_of_waits(Trouble::slow_dependency, static_cast<int>(message.to), kNobody, outputs.since());
     finding.op = was_so ? last_told.op : seen_.ops[call->op];

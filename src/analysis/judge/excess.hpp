@@ -27,6 +27,8 @@ class StageExcess {
   Ratio factor_of(const Stage& stage, const Like& like, Nanos busy) const;
   Ratio lengthening(const Stage& stage, Ratio share) const;
   Ratio piled_up(const Stage& stage, const Like& like) const;
+  bool is_part_of_its_operator(const std::string& wait, Ratio factor) const;
+  Ratio share_of_own_waits(const std::string& op, Ratio factor) const;
   void narrow(const Stage& stage, Finding& finding, const auto& fits) const;
   void narrow_to_machine(const Stage& stage, Finding& finding) const;
   void narrow_new_work(Finding& finding) const;

@@ -103,7 +103,8 @@ std::optional<Finding> StageExcess::outline(const std::string& op) const {
   Finding finding{.culprit{.kind = Trouble::slow_operator, .op = op}, .op = op};
   Nanos most = 0;
   for (const auto& [id, instance] : stage.instances) {
-    if (instance.busy == 0) continue;
+    // A restless stage's instances take turns.
+    if (instance.busy == 0 && !(stage.restless && instance.age < kRateSteps)) continue;
     const PieceId piece(id, kNobody);
     ++finding.members;
     finding.excess = std::min(kOne, finding.excess + now_.of_job(instance.on_path, id));
@@ -118,7 +119,7 @@ std::optional<Finding> StageExcess::outline(const std::string& op) const {
     return other.second.busy == 0 || (dearer && !is_dearer(other.second)) ||
            now_.share_a_machine({other.first, kNobody}, finding.witness);
   });
-  return 2 * finding.members > stage.usual_workers ? std::optional(finding) : std::nullopt;
+  return most > 0 && 2 * finding.members > stage.usual_workers ? std::optional(finding) : std::nullopt;
 }
 
 // How much more of a slower job's path the stage takes than it did. A slowness that goes from instance to instance
@@ -139,6 +140,29 @@ Ratio StageExcess::piled_up(const Stage& stage, const Like& like) const {
   return share;
 }
 
+// Waits that have grown in step with their operator's own work are part of that, and no fault of the outside system.
+bool StageExcess::is_part_of_its_operator(const std::string& wait, Ratio factor) const {
+  const auto [waiter, system] = split_op(wait);
+  const auto own = stages_.find(std::string(waiter));
+  if (system.empty() || own == stages_.end()) return false;
+  const Like like(own->second);
+  return log_of(factor_of(own->second, like, like.busy)) >= times(log_of(factor), kAlike);
+}
+
+// Of the waits that have grown because the operator makes more calls.
+Ratio StageExcess::share_of_own_waits(const std::string& op, Ratio factor) const {
+  Ratio share = 0;
+  for (auto wait = stages_.upper_bound(op); wait != stages_.end() && wait->first.starts_with(op); ++wait) {
+    if (split_op(wait->first).op != op) continue;
+    const Like like(wait->second);
+    const Ratio growth = factor_of(wait->second, like, like.busy);
+    const bool as_quick = wait->second.lessons == 0 || like.cost.typical < times(wait->second.usual_cost, kMarked);
+    if (as_quick && log_of(growth) >= times(log_of(factor), kAlike) && is_part_of_its_operator(wait->first, growth))
+      share += outline(wait->first).value_or(Finding()).excess;
+  }
+  return share;
+}
+
 std::optional<Finding> StageExcess::against_past(const std::string& op, const Like& like, Ratio explained) const {
   const Stage& stage = stages_.at(op);
   std::optional<Finding> finding = outline(op);
@@ -150,16 +174,11 @@ std::optional<Finding> StageExcess::against_past(const std::string& op, const Li
   if (!finding || factor < (kOne + kNotable) / 2 || !(harmed || now_.accuses(finding->culprit))) return std::nullopt;
   // Its first runs may have been too long to be timed before. Nor is one new that had a turn in an earlier phase.
   if (stage.lessons == 0 && (stage.from_start || stage.turn_cost > 0)) return std::nullopt;
-  const Ratio share = finding->excess, part = beyond(factor, kOne);
+  const Ratio share = std::min(kOne, finding->excess + share_of_own_waits(op, factor)), part = beyond(factor, kOne);
   const Ratio lengthened = lengthening(stage, share) - explained;
   if (factor < kNotable && lengthened < kAllowance) return std::nullopt;
   if (like.cost.typical < times(stage.usual_cost, kNotable) && 2 * piled_up(stage, like) > share) return std::nullopt;
-  // Waits that have grown in step with their operator's own work are part of that, and no fault of the outside system.
-  const auto [waiter, system] = split_op(op);
-  if (const auto own = stages_.find(std::string(waiter)); !system.empty() && own != stages_.end()) {
-    const Like its_like(own->second);
-    if (log_of(factor_of(own->second, its_like, its_like.busy)) >= times(log_of(factor), kAlike)) return std::nullopt;
-  }
+  if (is_part_of_its_operator(op, factor)) return std::nullopt;
   const Ratio hidden = times(of_window(like.busy / finding->members), kOffPath) - share;
   finding->excess = finding->fresh = finding->since_start =
       std::max(lengthened, std::clamp<Ratio>(share - explained, 0, times(share, part)));

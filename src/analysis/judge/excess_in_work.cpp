@@ -50,6 +50,14 @@ Nanos shortest_pause(const Norm& longest) {
   return std::min(times(longest.limit, kOverdue), std::max(times(by_scatter, kOverdue), longest.limit + kLongPause));
 }
 
+// Only some of its runs may be large, and then their mean size says little of the longest. But a pause adds to the time
+// that its records account for, and a large run does not.
+bool has_a_large_run(const Stage& stage, const Like& like, const Instance& instance) {
+  const Nanos unaccounted = times(instance.busy, beyond(instance.cost, like.cost.typical));
+  return stage.counts_records && instance.load > like.load.limit &&
+         kManyRuns * unaccounted < instance.longest - like.longest.typical;
+}
+
 bool is_no_busier(const Instance& instance, const Like& like) {
   return instance.busy <= times(like.median_busy, kNotable);
 }
@@ -104,7 +112,7 @@ class WorkJudge {
           dearer_[id].pause = std::max(dearer_[id].pause, instance.longest);
       } else if (instance.cost > 0 && like.cost.values.size() > 1) {
         add_dearer(op, stage, like, id, work.undecided.contains(id));
-        if (!away && !attracts_records(now_, stage, like, instance)) add_more(op, stage, like, id);
+        if (!away && !instance.gone && !attracts_records(now_, stage, like, instance)) add_more(op, stage, like, id);
       }
       const Ratio own = dearer_[id].finding.excess + more_[id].finding.excess - before;
       explained = own > 0 && now_.accuses(PieceId(id, kNobody)) ? explained + own : std::max(explained, own);
@@ -175,7 +183,8 @@ class WorkJudge {
     const Ratio busy = of_window(instance.busy);
     const bool is_avoided = contrast.hidden == kOffPath && contrast.bias.first >= kManyRuns * kOne &&
                             now_.members[id].feeds_outputs && now_.keeps_up;
-    const Ratio share = std::max(share_of(id, instance), is_avoided ? times(busy, kOffPath) : 0);
+    // Any other that is off the path keeps a trace of its excess, which still tells how much of that is new.
+    const Ratio share = std::max(share_of(id, instance), times(busy, is_avoided ? kOffPath : percent(1) / 2));
     const Ratio excess = lost(share, contrast.is_role ? bias.usual : kOne);
     const Ratio off_path = lost(std::max<Ratio>(0, times(busy, contrast.hidden) - share), bias.usual);
     sum.finding.witness = {id, kNobody};
@@ -234,7 +243,7 @@ class WorkJudge {
     const Nanos run = scale(instance.longest, std::min(instance.size, like.size.typical), instance.size);
     const bool left_behind = times(like.cost.typical, kGross) < stage.usual_cost && run <= stage.usual_longest &&
                              instance.dearer.usual < kNotable;
-    const bool overran = run > shortest_pause(like.longest) && !left_behind;
+    const bool overran = run > shortest_pause(like.longest) && !left_behind && !has_a_large_run(stage, like, instance);
     if (overran || (contrast.factor > kOverdue && now_.accuses(PieceId(id, kNobody))))
       sum.pause = std::max(sum.pause, run);
     const Ratio paused = overran ? std::min(share, now_.of_job(2 * (run - like.longest.typical) / now_.span, id)) : 0;
@@ -335,7 +344,9 @@ class WorkJudge {
   std::int64_t settle_debt(const Stage& stage, const Like& like, WorkerId id, Instance& instance) const {
     const Ratio load = ratio(instance.load, like.load.typical), usual = std::min(kOne, instance.fuller.usual);
     // A hot key leaves a queue too, which shows where the worker takes far more messages than it is sent.
-    if (const Ratio arriving = part_arriving(id); times(arriving, kMarked) <= kOne && now_.before.harmed)
+    // While its like still lack their input, though, it only holds the senders back.
+    if (const Ratio arriving = part_arriving(id); times(arriving, kMarked) <= kOne && now_.before.harmed &&
+                                                  times(like.load.typical, kOverdue) >= stage.usual_load())
       instance.debt = std::max(instance.debt, times(load - times(load, arriving), kGross));
     // Where that queue is at the sender, it shows in the others, who get their usual share of the input again.
     if (stage.has_its_share_again) instance.debt = std::max(instance.debt, times(load - kOne, kGross));
@@ -386,7 +397,8 @@ class WorkJudge {
     if (is_no_busier(instance, like) && !symptom_.is_slower() && !now_.accuses(PieceId(id, kNobody))) factor = kOne;
     const bool has_it_all = stage.usual_load() >= kManyRuns * 1000 &&
                             times(instance.load, kGross) >= stage.usual_load() && instance.cost <= like.cost.limit &&
-                            now_.seen.workers[id].total(&WorkerSummary::received) > 0;
+                            (now_.seen.workers[id].total(&WorkerSummary::received) > 0 ||
+                             now_.accuses(Culprit{Trouble::skew, static_cast<int>(id)}));
     if (factor <= kOne || (like.load.typical < 1000 / now_.span && !has_it_all)) return;
     // In long steps one that is held up seems to do more, as its like idle. Only larger runs show that it does.
     if (now_.span > 1 && stage.counts_records && instance.size <= times(like.size.typical, kNotable)) return;

@@ -180,7 +180,7 @@ void test_harm(const Case& now, const Symptom& symptom, Past& next) {
   // A milder loss counts if the job has never been near it. It counts slowly, which leaves a suspect time to show.
   const Ratio mild_odds = symptom.below_worst >= kNotable ? std::min(ratio(lost, kAboutFifth), kMarked) : 0;
   const Ratio odds = std::max(ratio(lost, kHarmAllowance), mild_odds);
-  step_test(now, std::clamp(log_of(odds), -kOne, kOne), now.span, symptom.is_slower() ? kClear : kClear / 2,
+  step_test(now.step, std::clamp(log_of(odds), -kOne, kOne), now.span, symptom.is_slower() ? kClear : kClear / 2,
             harm.evidence, harm.doubt, harm.holds);
 }
 

@@ -7,6 +7,8 @@
 namespace holdup::analysis {
 namespace {
 
+constexpr std::size_t kTasksKept = 16;
+
 Nanos length_of(const TaskUse& task) { return std::max(scale(task.done_time, 1, task.done_runs), task.open_time); }
 
 std::span<const TaskUse> tasks_of(const WorkerFacts& worker, OpId op) {
@@ -22,33 +24,55 @@ std::int64_t runs_of(const OpUse& use) {
   return use.done_runs > use.woken_runs ? use.done_runs - use.woken_runs : use.done_runs;
 }
 
+// How long most partitions' tasks take, or 0 if too few are known. Where tasks are long, a window sees only some.
+Nanos follow_partitions(const Case& now, OpId op, std::vector<LatestTask>& latest) {
+  std::map<std::int64_t, LatestTask> done, open;  // the shortest of each partition, and those that go on
+  std::int64_t round = kUntold;
+  for (const WorkerFacts& worker : now.seen.workers) {
+    for (const TaskUse& task : tasks_of(worker, op)) {
+      round = std::max(round, task.round);
+      if (task.open_time > 0) open[task.partition] = {task.partition, task.round, task.open_time};
+      if (task.done_runs == 0) continue;
+      const LatestTask ended{task.partition, task.round, task.done_time / task.done_runs};
+      LatestTask& shortest = done.try_emplace(task.partition, ended).first->second;
+      shortest = {task.partition, std::max(shortest.round, task.round), std::min(shortest.length, ended.length)};
+    }
+  }
+  std::erase_if(latest, [&](const LatestTask& task) {
+    return std::ssize(done) >= kManyRuns || done.contains(task.partition) || task.round < round - 1;
+  });
+  std::ranges::copy(std::views::values(done), std::back_inserter(latest));
+  std::vector<Nanos> lengths;
+  for (LatestTask& task : latest) {
+    if (const auto again = open.find(task.partition); again != open.end() && again->second.length > task.length)
+      task = again->second;
+    lengths.push_back(task.length);
+  }
+  if (latest.size() > kTasksKept) latest.erase(latest.begin(), latest.end() - kTasksKept);
+  return lengths.size() < 2 ? 0 : quantile(lengths, std::ssize(lengths) < kManyRuns ? 0 : percent(25));
+}
+
 // The typical run rises slowly, as every worker may have had the large task in one window. But an overrun
 // that most partitions have is none.
 void follow_typical(const Case& now, OpId op, const Like& like, Typical& typical) {
   std::vector<Nanos> longest, tasks;
-  std::map<std::int64_t, Nanos> partitions;  // the shortest task of each
   for (const WorkerFacts& worker : now.seen.workers) {
     const OpUse* use = use_of(worker, op);
     // A receive that wakes a worker begins a short run just before the task.
     if (use != nullptr && use->done_runs > 0 && (use->done_runs > use->woken_runs || 2 * use->done_time > use->busy))
       longest.push_back(use->done_longest);
     for (const TaskUse& task : tasks_of(worker, op)) {
-      if (task.done_runs == 0) continue;
-      tasks.push_back(task.done_time / task.done_runs);
-      Nanos& shortest = partitions.try_emplace(task.partition, tasks.back()).first->second;
-      shortest = std::min(shortest, tasks.back());
+      if (task.done_runs > 0) tasks.push_back(task.done_time / task.done_runs);
     }
   }
   if (like.cost.values.size() > 1 || typical.cost == 0) typical.cost = like.cost.typical;
-  if (longest.empty()) return;
-
-  Nanos run = quantile(std::move(longest), percent(25));
-  if (std::ssize(tasks) >= kManyRuns) run = std::min(run, quantile(std::move(tasks), percent(75)));
-  typical.run = typical.run == 0 ? run : std::clamp(run, typical.run / 2, times(typical.run, kNotable));
-  if (std::ssize(partitions) < kManyRuns) return;
-  const auto lengths = std::views::values(partitions);
-  const Nanos most = quantile({lengths.begin(), lengths.end()}, percent(25));
-  if (most >= times(typical.run, kOverdue)) typical.run = most;
+  if (!longest.empty()) {
+    Nanos run = quantile(std::move(longest), percent(25));
+    if (std::ssize(tasks) >= kManyRuns) run = std::min(run, quantile(std::move(tasks), percent(75)));
+    typical.run = typical.run == 0 ? run : std::clamp(run, typical.run / 2, times(typical.run, kNotable));
+  }
+  if (const Nanos most = follow_partitions(now, op, typical.tasks); most >= times(typical.run, kOverdue))
+    typical.run = most;
 }
 
 class OverrunMeter {

@@ -106,6 +106,7 @@ struct Instance {
   int slow_runs = 0;         // that have ended since it was last as quick as its like, up to kTrustAfter
   bool swamped = false;      // in this window it has far more to do than its like, be that a backlog or not
 
+  bool gone = false;  // its worker has ended, so its load says nothing
   MSGPACK_DEFINE(cost, size, longest, age, load, busy, on_path, debt, dearer, fuller, mean, slow_runs)
 };
 

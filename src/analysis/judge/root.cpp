@@ -1,6 +1,7 @@
 #include "analysis/judge/root.hpp"
 
 #include "analysis/judge/cause.hpp"
+#include "analysis/judge/confirmation.hpp"
 #include "analysis/judge/hierarchy.hpp"
 #include "analysis/judge/phases.hpp"
 #include "analysis/judge/stall.hpp"
@@ -87,11 +88,16 @@ void take_root(const Case& now, Verdict& verdict) {
   const bool is_indirect = kind == Trouble::starved || (kind == Trouble::stalled && roots.front().cycle.empty());
   if (is_indirect && !verdict.findings.empty() && !is_a_sequel(now, roots.front(), verdict.findings.front())) {
     const Finding& accused = verdict.findings.front();
-    const bool measured =
-        accused.culprit.kind != Trouble::unexplained && accused.cause != Cause::more_work && !accused.culprit.by_design;
+    // Less input leaves the work uneven too, but nobody without time to spare. A dead link may, unless the skew came
+    // first.
+    const bool swamped = (kind == Trouble::starved || (roots.front().guessed && was_confirmed(now, accused))) &&
+                         accused.culprit.kind == Trouble::skew && !is_standing(accused) &&
+                         now.members.at(accused.witness.first).busy >= kFlatOut;
+    const bool measured = accused.culprit.kind != Trouble::unexplained &&
+                          (accused.cause != Cause::more_work || swamped) && !accused.culprit.by_design;
     const bool lags = accused.culprit.kind == Trouble::slow_worker && accused.slowness >= log_of(kOverdue) &&
                       !is_standing(accused) && !verdict.fading && verdict.symptom.halted.empty();
-    if (measured && (verdict.cost >= kAlike || (lags && kind == Trouble::stalled))) return;
+    if (measured && (verdict.cost >= kAlike || swamped || (lags && kind == Trouble::stalled))) return;
     // A quiet source that halts nothing is at most a second fault.
     if (measured && kind == Trouble::starved && verdict.symptom.halted.empty() && !is_standing(accused) &&
         !verdict.fading) {

@@ -124,6 +124,12 @@ bool was_gross_throughout(const Case& now, const Symptom& symptom, const Finding
   return true;
 }
 
+// Its process stood still for most of the window. Such stops come seconds apart.
+bool stops_for_long(const Finding& suspect) {
+  return (suspect.cause == Cause::paused || suspect.cause == Cause::garbage_collection) &&
+         suspect.cause_part >= kFlatOut;
+}
+
 void weigh(const Case& now, const Symptom& symptom, const std::vector<const Finding*>& findings, Ratio noise,
            Ratio fellows, Track& track) {
   Finding sum = track.finding();
@@ -182,11 +188,12 @@ void weigh(const Case& now, const Symptom& symptom, const std::vector<const Find
       now.seen.workers.at(sum.witness.first).vitals.retransmissions > 0 && track.quiet < kRateSteps)
     evidence = std::max<Ratio>(evidence, 0);
   // A gross pause speaks for more than its own window, and the gaps between pauses are no recovery.
-  const bool fitful = sum.is_fitful() || sum.cause == Cause::paused;
+  const bool fitful = sum.is_fitful() || sum.cause == Cause::paused || stops_for_long(sum);
   if (now.before.recess.habitual && !sum.culprit.is_accused()) track.usual_quiet = 0;
   if (evidence > 0) {
     track.borne_out = std::min(track.borne_out + 1, kLasting);
-    if (track.evidence > 0 && fitful) track.usual_quiet = std::max(track.quiet, track.usual_quiet - 1);
+    if (track.evidence > 0 && fitful)
+      track.usual_quiet = std::max(track.quiet, track.usual_quiet - (stops_for_long(sum) ? 0 : 1));
     // A section that one worker runs while the job stands, such as a save, mostly comes again.
     if (sum.culprit.kind == Trouble::slow_operator && sum.members == 1 && now.before.stopped &&
         !now.before.recess.habitual)
@@ -211,8 +218,12 @@ void weigh(const Case& now, const Symptom& symptom, const std::vector<const Find
                         2 * now.seen.workers.at(sum.witness.first).longest_run() >= now.step;
   const int span =
       mended || (symptom.unsettled && sum.cause_part >= kExplains) ? 1 : std::min(now.span, recovers ? 2 : now.span);
-  step_test(now, evidence, span, sum.culprit.is_accused() || symptom.is_slower() ? kClear : kClear / 2, track.evidence,
-            track.doubt, track.accused);
+  // Steps that a suspect has drawn out do not draw out its test, once it has outlasted one of them.
+  const bool outlasts = sum.culprit.is_accused() && !is_standing(sum) && symptom.is_slower() && evidence > 0 &&
+                        track.borne_out >= now.span && now.before.usual_step > 0;
+  step_test(outlasts ? std::min(now.step, now.before.usual_step) : now.step, evidence, span,
+            sum.culprit.is_accused() || symptom.is_slower() ? kClear : kClear / 2, track.evidence, track.doubt,
+            track.accused);
 }
 
 // A core that is a little slow for a while, with nothing in the vital signs to act on.
@@ -253,8 +264,8 @@ bool is_newly_gross(const Finding& suspect) {
          suspect.slowness >= log_of(kOverdue);
 }
 
-void step_test(const Case& now, Ratio weight, int span, Ratio clear, Ratio& evidence, Ratio& doubt, bool& passed) {
-  const Nanos step = std::clamp(times(now.step, kGross), kWindowLength, 2 * span * kWindowLength);
+void step_test(Nanos length, Ratio weight, int span, Ratio clear, Ratio& evidence, Ratio& doubt, bool& passed) {
+  const Nanos step = std::clamp(times(length, kGross), kWindowLength, 2 * span * kWindowLength);
   evidence = std::clamp<Ratio>(evidence + scale(weight, kWindowLength, step), 0, 2 * kAlarm);
   doubt = std::max<Ratio>(0, doubt - weight / span);
   if (!passed && evidence >= kAlarm) {
@@ -308,8 +319,8 @@ void test_suspects(const Case& now, const Symptom& symptom, const std::vector<Fi
       // What has just been a gross fault needs less evidence when it returns, and then the like gap is no recovery.
       const Incident& last = now.before.incident;
       const bool returns = last.began != 0 && last.finding.culprit == suspect.culprit &&
-                           suspect.culprit.kind == Trouble::slow_operator && !last.standing &&
-                           suspect.cause != Cause::more_work && last.finding.excess >= kOne / 3;
+                           (suspect.culprit.kind == Trouble::slow_operator || stops_for_long(suspect)) &&
+                           !last.standing && suspect.cause != Cause::more_work && last.finding.excess >= kOne / 3;
       tracks.push_back({{{0, suspect}}, returns ? kAlarm - kOne : 0});
       if (returns && last.calm <= kRateSteps) tracks.back().usual_quiet = last.calm + 1;
       findings.push_back({&suspect});

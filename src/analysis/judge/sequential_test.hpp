@@ -16,7 +16,7 @@ Ratio cost_of(const Finding& suspect, const Symptom& symptom);
 bool is_newly_gross(const Finding& suspect);
 
 // Adds a window's `weight` to a test. It has `passed` from kAlarm on, until the `doubt` since then reaches `clear`.
-void step_test(const Case& now, Ratio weight, int span, Ratio clear, Ratio& evidence, Ratio& doubt, bool& passed);
+void step_test(Nanos length, Ratio weight, int span, Ratio clear, Ratio& evidence, Ratio& doubt, bool& passed);
 
 // Brings the tracks and the noise in `next` up to this window. `suspects` are in order of cost.
 void test_suspects(const Case& now, const Symptom& symptom, const std::vector<Finding>& suspects, Past& next);

@@ -24,6 +24,14 @@ std::vector<std::int64_t> each(const Stage& stage, auto measure) {
   return values;
 }
 
+std::vector<std::int64_t> each_present(const Stage& stage, auto measure) {
+  std::vector<std::int64_t> values;
+  for (const auto& [worker, instance] : stage.instances) {
+    if (instance.cost > 0 && !instance.gone) values.push_back(std::invoke(measure, instance));
+  }
+  return values;
+}
+
 std::int64_t levelled_cost(const Instance& instance) {
   return instance.dearer.first >= kGross ? ratio(instance.cost, instance.dearer.first) : instance.cost;
 }
@@ -220,14 +228,14 @@ const std::vector<std::int64_t>& Norm::sorted() const {
 }
 
 Like::Like(const Stage& stage)
-    : runs(low_median(each(
+    : runs(low_median(each_present(
           stage, [](const Instance& instance) { return instance.load / std::max<std::int64_t>(instance.size, 1); }))),
       cost(each(stage, &Instance::cost), runs, stage.cost_scatter, stage.usual_cost, each(stage, levelled_cost)),
       size(each(stage, &Instance::size)),
       longest(each(stage, &Instance::longest)),
-      load(each(stage, &Instance::load), runs, stage.load_scatter),
+      load(each_present(stage, &Instance::load), runs, stage.load_scatter),
       quick_size(size_of_the_quick(stage, cost.typical)),
-      median_busy(low_median(each(stage, &Instance::busy))) {
+      median_busy(low_median(each_present(stage, &Instance::busy))) {
   for (const auto& [worker, instance] : stage.instances) busy += instance.busy;
   // Instances that keep changing places differ by chance, however many their runs.
   cost.limit = std::max(cost.limit, times(cost.typical, stage.by_chance()));
@@ -300,6 +308,7 @@ void measure_speeds(const Case& now, std::map<std::string, Stage>& stages) {
                            now.seen.ops[now.seen.workers[id].last().op] == op && now.span == 1) &&
                          instance.age * kWindowLength >
                              std::max({now.overdue(), now.longest_running, idle ? kTrustAfter * kWindowLength : 0});
+      instance.gone = member.life == Life::ended;
       if (stale || !is_timed(now, id)) instance.cost = instance.load = instance.busy = instance.on_path = 0;
     }
     if (const auto before = now.before.stages.find(op); before != now.before.stages.end())

@@ -23,11 +23,14 @@ void pool_standing(std::vector<Finding>& suspects) {
           other.slowness < times(worst->slowness, kAlike))
         continue;
       const Ratio later = std::min(other.excess, std::max(other.fresh, other.since_start));
-      const bool joins = is_standing(*worst) && is_standing(other) && other.excess - later >= percent(1);
+      const bool stands = is_standing(other);
+      const bool joins = is_standing(*worst) && stands && other.excess - later >= percent(1);
       worst->excess = std::min(kOne, worst->excess + other.excess - later);
       other.excess = later;
-      if (joins && later + other.off_path < kAllowance / 2 && worst->pieces.size() < kMostSuspects)
-        worst->pieces.push_back(other.witness);
+      if (!stands || later + other.off_path >= kAllowance / 2) continue;
+      // What is left to it is chance, and no new fault.
+      std::tie(other.excess, other.fresh, other.since_start) = std::tuple(1, 0, 0);
+      if (joins && worst->pieces.size() < kMostSuspects) worst->pieces.push_back(other.witness);
     }
   }
 }

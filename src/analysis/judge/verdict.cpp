@@ -39,9 +39,18 @@ void take_accused(const Case& now, Verdict& verdict) {
   const bool has_confirmed = std::ranges::any_of(accused, [&](const Track* track) {
     return track->finding().culprit.is_accused() && was_confirmed(now, track->finding());
   });
+  // A machine that is grossly slow is late to send and to wake, too.
+  const auto ends_on_a_slow_machine = [&](const Finding& link) {
+    return link.culprit.in_network() && std::ranges::any_of(verdict.next.tracks, [&](const Track& track) {
+             const Finding& slow = track.finding();
+             return track.accused && slow.culprit.kind == Trouble::slow_worker && slow.slowness >= log_of(kOverdue) &&
+                    was_confirmed(now, slow) && now.share_a_machine(slow.witness, link.witness);
+           });
+  };
   std::ranges::stable_sort(accused, std::greater(), [&](const Track* track) {
     const Finding& finding = track->finding();
-    const bool yields = has_confirmed && is_mild(finding) && !was_confirmed(now, finding);
+    const bool yields =
+        ((has_confirmed && is_mild(finding)) || ends_on_a_slow_machine(finding)) && !was_confirmed(now, finding);
     const bool is_new = !is_standing(finding);
     // More work, or a stage that is a little dearer, is often only what another fault leaves behind.
     const bool secondary = finding.cause == Cause::more_work ||

@@ -21,6 +21,15 @@ constexpr Ratio kLargeTask = percent(250);
 bool is_load(Overrun why) { return why == Overrun::larger || why == Overrun::more_runs; }
 bool is_same_sort(Overrun a, Overrun b) { return a == b || (is_load(a) && is_load(b)); }
 
+// Each of its turns is then only a run or two.
+bool is_in_long_runs(const Visit& visit) { return visit.run >= kManyRuns * kSliceLength; }
+
+// A few long runs are brief too, beside a visit that has not outlasted them.
+bool was_brief(const Visit& visit, const Visit& own) {
+  return visit.passed &&
+         (visit.turns <= kBrief || (is_in_long_runs(visit) && visit.turns < kTrustAfter && own.turns <= visit.turns));
+}
+
 class VisitJudge {
  public:
   VisitJudge(const Case& now, const Symptom& symptom, const std::string& op, const Stage& stage, const Like& like,
@@ -147,7 +156,7 @@ class VisitJudge {
   }
 
   static bool is_undecided(const Visit& own) {
-    return (own.turns <= 1 && own.run >= kManyRuns * kSliceLength) ||
+    return (own.turns <= 1 && is_in_long_runs(own)) ||
            (own.handed > 0 && is_like_the_last(own) && own.turns < kLasting);
   }
 
@@ -167,21 +176,21 @@ class VisitJudge {
     const int leeway = accuses_the_work() ? 4 : 2;
     int own_turns = 0, all_turns = 0;
     std::multiset<WorkerId> elsewhere;
-    std::set<int> beginnings;
+    std::set<std::pair<int, int>> occasions;  // by their first and last turns
     for (const Visit& visit : visits_.list) {
       if (leeway * visit.lost < own.lost || leeway * visit.slowness < own.slowness || !is_same_sort(visit.why, own.why))
         continue;
-      const bool here = visit.worker == own.worker, brief = visit.passed && visit.turns <= kBrief;
+      const bool here = visit.worker == own.worker, brief = was_brief(visit, own);
       const int turns = here || brief ? std::clamp(visit.turns, 1, kTurnsRemembered) : 0;
       own_turns += here ? turns : 0;
       all_turns += turns;
       if (!brief) continue;
       if (is_elsewhere(visit, own)) elsewhere.insert(visit.worker);
-      beginnings.insert(visit.began);
+      occasions.emplace(visit.began, is_in_long_runs(visit) ? visit.age : 0);
     }
     // Many visits to one other worker were its own fault.
     const bool spread = !elsewhere.empty() && (*elsewhere.begin() != *elsewhere.rbegin() || elsewhere.size() < kBrief);
-    return spread && (beginnings.size() > 1 || accuses_the_work()) && own.turns < kLearning &&
+    return spread && (occasions.size() > 1 || accuses_the_work()) && own.turns < kLearning &&
            !is_beyond_chance(own_turns, all_turns) && !hangs_with_its_machine(now_, own.worker);
   }
 
@@ -241,6 +250,9 @@ class VisitJudge {
   // Whether the next visit of its size is overdue, at twice the mean gap between those before. A job that is still
   // slower is given a few turns in any case.
   bool is_over(const Visit& latest) const {
+    // It came while the whole stage was slow, which that no longer is.
+    if (latest.passed && !symptom_.is_slower() && latest.run - latest.lost > times(visits_.typical.run, kOverdue))
+      return true;
     std::bitset<kTurnsRemembered + 1> visited;
     int oldest = 0;
     for (const Visit& visit : visits_.list) {

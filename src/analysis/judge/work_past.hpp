@@ -47,12 +47,20 @@ struct Returned {
   MSGPACK_DEFINE(worker, run)
 };
 
+// How long a partition's latest task took, or has taken so far.
+struct LatestTask {
+  std::int64_t partition = kUntold, round = kUntold;
+  Nanos length = 0;
+  MSGPACK_DEFINE(partition, round, length)
+};
+
 // What a stage's runs are set beside, since a window may show only the one that is late.
 struct Typical {
   Nanos run = 0;          // a worker's longest in a turn
   std::int64_t cost = 0;  // as in `Instance`
 
-  MSGPACK_DEFINE(run, cost)
+  std::vector<LatestTask> tasks;  // of a few partitions, the oldest first
+  MSGPACK_DEFINE(run, cost, tasks)
 };
 
 // The recent visits in one stage.

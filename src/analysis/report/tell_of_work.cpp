@@ -205,6 +205,8 @@ class WorkTeller : Teller {
               ? "With one instance, an operator and its machine look alike, so you may also restart " + runner() + "."
               : ""};
     }
+    if (const std::string advice = advice_for_all_machines(finding_); !advice.empty())
+      return {text, advice, kNoRestart};
     if (finding_.cause == Cause::blocked || finding_.certain) {
       return {text, fmt::format("No one machine is at fault. Check what {} calls or waits for.", stage()), kNoRestart};
     }

@@ -19,6 +19,29 @@ std::string runner_of(const Case& now, const Finding& finding) {
   return where.empty() ? fmt::format("the process that runs {}", worker_name(now, worker)) : where;
 }
 
+std::string advice_for_all_machines(const Finding& finding) {
+  const auto all = [&](std::string_view suffered, std::string_view remedy) {
+    return fmt::format("Most of the workers of {} {} for about {} of the time, and the work is no dearer. {}",
+                       stage_phrase(finding.op), suffered, in_percent(finding.cause_part), remedy);
+  };
+  switch (finding.cause) {
+    case Cause::cpu_contention:
+      return all("waited for a core", "Find what competes with them, or give them more cores.");
+    case Cause::cpu_quota:
+      return all("were throttled", "Raise their CPU quota.");
+    case Cause::slow_core:
+      return all("lost their core to the hypervisor", "Check their hosts' CPU credits, or use other hosts.");
+    case Cause::memory:
+      return all("waited for pages from disk", "Give them more memory.");
+    case Cause::paused:
+      return all("stood still", "Find what stops their processes.");
+    case Cause::garbage_collection:
+      return all("were paused by the collector", "Check their heaps.");
+    default:
+      return "";
+  }
+}
+
 Treatment treatment_of(const Case& now, const Finding& finding, int windows) {
   const std::string who = runner_of(now, finding), part = in_percent(finding.cause_part);
   const bool restart = restart_helps(finding, windows);

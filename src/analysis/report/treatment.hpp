@@ -15,4 +15,7 @@ struct Treatment {
 // `windows` is how long it has lasted.
 Treatment treatment_of(const Case& now, const Finding& finding, int windows);
 
+// For a whole stage whose cause is measured in its machines; or empty.
+std::string advice_for_all_machines(const Finding& finding);
+
 }  // namespace holdup::analysis
