@@ -11,3 +11,6 @@ While a peer is away, copies take only free room.
 **Cost.** With full quotas, a dead peer's pins have one copy until it is replaced or removed. `status` says so.
 
 **Tests.** `FullShelf.DoesNotPinAgainAfterARestartWhatPeersThatAreNotReadyYetHave` failed before the fix. `PinCopies.EvictNothingWhileAShelfIsUnknown` covers the plan.
+
+**The first version went too far.** A late keeper wrote nothing once any shelf had the onset, so the width of a pin depended on which keeper came first, and `Pinner.AWidePinIsCopiedToAKeeperThatWroteANarrowOne` failed by chance.
+A keeper with room now still writes its pin if the copies are known to be too few.

@@ -176,25 +176,26 @@ void Pinner::visit(const store::ReportStore::Range& job, Progress& progress, pee
 Pinner::Need Pinner::need_of(const std::string& job, WindowId onset, const Plan& planned,
                              const peer::Status& status) const {
   const PinId wanted = PinId::of(job, {onset, onset});
-  if (std::ranges::any_of(shelves_, [&](const PeerShelf& each) { return each.shelf.covers(wanted); }))
-    return Need::none;
-  if (!planned.revisited) return Need::pin;
-
+  std::vector<std::string> may_have_it = peer::addresses_of(status, [&](const peer::PeerState& peer) {
+    return std::ranges::count(shelves_, peer.address, &PeerShelf::peer) == 0;
+  });
+  const std::size_t unlisted = may_have_it.size();
   std::uint64_t largest_bytes = 0;
-  bool has_had_its_turn = false;  // and so has made way for those
+  bool has_had_its_turn = false;  // and so has made way for later ones
   for (const PeerShelf& each : shelves_) {
+    if (each.shelf.covers(wanted)) may_have_it.push_back(each.peer);
     for (const auto& [id, bytes] : each.shelf.pins()) {
       largest_bytes = std::max(largest_bytes, bytes);
       has_had_its_turn |= id.from > onset + (id.job_hash == wanted.job_hash ? 0 : kAwaitedWindows);
     }
   }
   const bool has_room = store_.shelf().has_room_for(largest_bytes);
+  const bool may_have_copies = status.redundancy.enough(may_have_it);
+  if (may_have_it.size() > unlisted) return has_room && !may_have_copies ? Need::pin : Need::none;
+  if (!planned.revisited) return Need::pin;
   if (has_had_its_turn && !has_room) return Need::none;
-  const std::vector<std::string> unlisted = peer::addresses_of(status, [&](const peer::PeerState& peer) {
-    return std::ranges::count(shelves_, peer.address, &PeerShelf::peer) == 0;
-  });
   const bool waits = !has_room || Clock::now() < started_at_ + kCopyAfterLoss;
-  return waits && status.redundancy.enough(unlisted) ? Need::unknown : Need::pin;
+  return waits && may_have_copies ? Need::unknown : Need::pin;
 }
 
 peer::Status Pinner::with_quotas(peer::Status status) const {
@@ -230,6 +231,8 @@ void Pinner::write_pin(const std::string& job, WindowId onset, Plan planned, con
 }
 
 bool Pinner::settle(Awaited& awaited, const peer::Status& status, const std::stop_token& stop) try {
+  const PinId onset = PinId::of(awaited.job, {awaited.onset, awaited.onset});
+  if (std::ranges::any_of(shelves_, [&](const PeerShelf& each) { return each.shelf.covers(onset); })) return true;
   const Need need = need_of(awaited.job, awaited.onset, awaited.plan, status);
   if (need == Need::none || !status.serves(awaited.job)) return true;
   if (need == Need::unknown || !status.ready) return false;
