@@ -163,6 +163,8 @@ bool can_export(Backend& backend, const std::string& job, Windows range, SliceId
     // An empty beginning is whole, however much has been retired since.
     for (const WindowId window : of_oldest.last_retired) others.insert(std::min(window, range.to));
     for (const WindowId window : backend.holes.windows()) others.insert(window);
+    const std::vector<store::ReportStore::Range> runs = backend.reports().runs(job);
+    for (std::size_t i = 0; i + 1 < runs.size(); ++i) others.insert(runs[i].last + 1);
     return of_oldest.whole && std::ranges::all_of(others, [&](WindowId window) {
              if (window <= oldest || window > range.to) return true;
              const store::Published report = first_from(backend, job, window);

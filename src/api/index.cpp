@@ -116,7 +116,7 @@ bool Index::update_all() {
   bool behind = false;
   for (const store::ReportStore::Range& range : reports_.jobs()) {
     const auto known = jobs_.find(range.job);
-    if (known != jobs_.end() && known->second.first == range.first &&
+    if (known != jobs_.end() && known->second.first == range.first && known->second.edits == range.edits &&
         known->second.history.latest().window == range.last) {
       continue;
     }
@@ -158,6 +158,14 @@ void Index::sweep() {
 }
 
 bool Index::update(const store::ReportStore::Range& range) {
+  // A gap has been filled, or reports have been set aside.
+  if (jobs_.contains(range.job) ? jobs_.at(range.job).edits != range.edits : range.edits != 0) {
+    for (const std::string& name : files_of(range.job)) remove(name);
+    WindowId& announced = announced_[range.job];
+    announced = std::min(announced, range.last);
+    const std::scoped_lock lock(mutex_);
+    jobs_.erase(range.job);
+  }
   // Earlier reports may have been fetched from another peer, or an incident may have lost its first.
   const bool has_all = jobs_.contains(range.job) && range.first >= jobs_.at(range.job).first;
   if (!has_all || jobs_.at(range.job).history.has_incident_across(range.first)) {
@@ -169,6 +177,7 @@ bool Index::update(const store::ReportStore::Range& range) {
   }
   Job& job = jobs_.at(range.job);
   job.first = range.first;
+  job.edits = range.edits;
   forget_before(job, range.first);
   if (job.history.latest().window >= range.last) return false;
 
@@ -194,11 +203,14 @@ bool Index::update(const store::ReportStore::Range& range) {
   return batch.size() == kReportsPerStep;
 }
 
+std::vector<std::string> Index::files_of(const std::string& job) const {
+  const std::string prefix = file_prefix(job);
+  return {files_.lower_bound(prefix), files_.lower_bound(prefix + '\xff')};
+}
+
 Index::Job Index::load(const store::ReportStore::Range& range, const HarmClock& harm) {
-  const std::string prefix = file_prefix(range.job);
-  const std::vector<std::string> names(files_.lower_bound(prefix), files_.lower_bound(prefix + '\xff'));
   Job job{.history = IncidentLog(harm)};
-  for (const std::string& name : names) {
+  for (const std::string& name : files_of(range.job)) {
     const std::optional<Blob> bytes = read_whole(*disk_, name);
     if (!bytes) break;  // the rest is made again from the reports, and the files stay
     try {

@@ -48,6 +48,7 @@ class Index {
     std::vector<Summary> unsaved;
     WindowId before_unsaved = 0;
     WindowId first = 0;                     // of the reports that the store held, when it was last looked at
+    std::uint64_t edits = 0;                // as in its Range
     std::map<WindowId, std::string> files;  // by last window
   };
 
@@ -55,6 +56,7 @@ class Index {
   bool update_all();
   void sweep();
   bool update(const store::ReportStore::Range& range);
+  std::vector<std::string> files_of(const std::string& job) const;
   Job load(const store::ReportStore::Range& range, const HarmClock& harm);
   void save(const std::string& name, Job& job);
   void remove(const std::string& file);

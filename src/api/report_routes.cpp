@@ -30,15 +30,31 @@ class Cursor {
   Cursor(store::ReportStore& reports, std::string job, Windows range, WindowId after)
       : reports_(&reports), job_(std::move(job)), left_{std::max(range.from, after + 1), range.to}, after_(after) {}
 
+  // Returns the gaps in the range as they are now, which the reader must be told of. It will step over those.
+  std::vector<std::string> allow_gaps() {
+    const std::vector<store::ReportStore::Range> runs = reports_->runs(job_);
+    std::vector<std::string> gaps;
+    for (std::size_t i = 1; i < runs.size(); ++i) {
+      const Windows gap{runs[i - 1].last + 1, runs[i].first - 1};
+      if (gap.from > gap.to || !gap.overlaps(left_)) continue;
+      gaps_after_.insert(runs[i - 1].last);
+      gaps.push_back(fmt::format("{}-{}", gap.from, gap.to));
+    }
+    return gaps;
+  }
+
   // Whether there is a report to take. If not, there is none yet, or it is `done`.
   bool fill() {
     if (!batch_.empty() || done()) return !batch_.empty();
     std::vector<store::Published> read = reports_->read(job_, left_.from, batch_size_);
     if (read.empty()) return false;
-    if (after_ != 0 && read.front().previous > after_) {
-      throw Refusal(Code::gone, fmt::format("the reports of job '{}' between {} and {} have aged out", job_,
-                                            utc(after_), utc(read.front().window)));
+    if (after_ != 0 && read.front().previous > after_ && !gaps_after_.contains(after_)) {
+      throw Refusal(Code::gone, fmt::format("the reports of job '{}' between {} and {} have aged out, or were lost",
+                                            job_, utc(after_), utc(read.front().window)));
     }
+    const auto gap =
+        std::ranges::adjacent_find(read, [](const auto& one, const auto& next) { return next.previous > one.window; });
+    if (gap != read.end()) read.erase(gap + 1, read.end());
     after_ = read.back().window;
     left_.from = after_ + 1;
     const std::size_t held_bytes =
@@ -61,6 +77,7 @@ class Cursor {
   std::string job_;
   Windows left_;
   WindowId after_;
+  std::set<WindowId> gaps_after_;
   std::size_t batch_size_ = 1;
   std::vector<store::Published> batch_;  // the next is last
 };
@@ -137,8 +154,10 @@ Response get_reports(const Call& call) {
   if (is_known && !reports.range(call.job) && !call.has_aged_out(call.job)) return response;
   const Windows held = call.held();
   if (asked.to < held.from) throw Refusal(Code::gone, no_reports_then(call.job, held));
-  response.stream = [cursor = Cursor(reports, call.job, {asked.from, std::min(asked.to, held.to)}, 0), left, &reports,
-                     &memory = call.services.memory,
+  Cursor listing(reports, call.job, {asked.from, std::min(asked.to, held.to)}, 0);
+  if (const std::vector<std::string> gaps = listing.allow_gaps(); !gaps.empty())
+    response.headers["Holdup-Gaps"] = fmt::to_string(fmt::join(gaps, ","));
+  response.stream = [cursor = std::move(listing), left, &reports, &memory = call.services.memory,
                      slot = call.services.downloads.take()]() mutable -> std::optional<Blob> {
     if (left == 0 || cursor.done()) return std::nullopt;
     if (!cursor.fill()) {

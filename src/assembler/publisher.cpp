@@ -270,6 +270,7 @@ wire::Task<> Publisher::publish() {
 
   cluster::Manifest manifest = *manifest_;
   manifest.spec = spec_;
+  if (previous.lost) manifest.lost_previous = head->digest;
   auto write = [inquiry = inquiry_, manifest = std::move(manifest), previous = previous.report, reach = reach_] {
     const std::string report = inquiry->report(previous ? previous->report() : "");
     return pack(store::Published{manifest.spec.job, manifest.spec.window, manifest.previous,

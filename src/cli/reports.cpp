@@ -47,11 +47,11 @@ class Printer {
     if (!ended_) throw api::Unreachable("it has lost touch with the ledger, or is stopping");
   }
   WindowId printed() const { return printed_; }
-  // If no peer has the beginning of the range, says so and goes on with what is left.
-  bool skip_aged_beginning() {
-    if (gap_.empty() || printed_ != 0 || after_ == 0) return false;
+  // If no peer has the next reports of the range, says so and goes on with what is left.
+  bool skip_gap() {
+    if (gap_.empty() || after_ == 0) return false;
     std::cerr << "holdup: " << printable(std::exchange(gap_, {})) << '\n';
-    after_ = 0;
+    range_.from = std::exchange(after_, 0) + 1;
     return true;
   }
   // Why a peer could not go on without skipping reports, if none has sent anything since.
@@ -83,7 +83,7 @@ class Printer {
   const Options& options_;
   const Terminal terminal_ = Terminal::standard_output();
   const std::string job_;
-  const api::Windows range_;
+  api::Windows range_;
   std::string unread_, gap_;
   WindowId after_;  // no later report may be skipped; 0 to start anywhere
   WindowId window_ = 0, printed_ = 0;
@@ -110,8 +110,8 @@ int print_published(const Options& options, Cluster& cluster) {
       if (printer.printed() == 0) throw Error(printable(api::no_reports_then(job.at("job"), held)));
       return code;
     } catch (const api::Unreachable&) {
-      if (printer.skip_aged_beginning()) {
-        if (!options.range.from.empty()) code = kExitError;
+      if (printer.skip_gap()) {
+        if (!options.range.from.empty() || printer.printed() != 0) code = kExitError;
       } else if (printer.printed() == printed) {
         throw;
       }
@@ -147,7 +147,7 @@ int follow(const Options& options, Cluster& cluster) {
       cluster.with_peer([&](const api::Client& peer) { printer.read_from(peer); });
       return 0;
     } catch (const api::Unreachable& error) {
-      if (options.range.from.empty() && printer.skip_aged_beginning()) continue;
+      if (options.range.from.empty() && printer.printed() == 0 && printer.skip_gap()) continue;
       const bool outage = printer.silence() > kQuietOutage;
       if (outage && !printer.gap().empty()) throw Error(printable(printer.gap()));
       if (outage && !warned) std::cerr << "holdup: still trying, but " << error.what() << '\n';

@@ -1,5 +1,7 @@
 #include "cluster/bodies.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include "base/hash.hpp"
 #include "cluster/keepers.hpp"
 #include "cluster/redundancy.hpp"
@@ -90,28 +92,26 @@ wire::Task<Bodies::Found> Bodies::find(Ref<Receipt> receipt) {
     const auto last = lodged->find(receipt->job);
     if (last != lodged->end() && last->second.digest == receipt->digest) co_return found_in(last->second.packed);
   }
-  bool could_tell = true;
   try {
     const Propose::Item item{receipt->job, receipt->window, receipt->digest};
     const std::optional<Blob> own = co_await own_.read(item);
     if (own) co_return found_in(*own);
-  } catch (const Error&) {
-    could_tell = false;
+  } catch (const Error& error) {
+    spdlog::debug("{}", error.what());
   }
   Found found = co_await reclaim(receipt, false);
   if (!found.report) found = co_await reclaim(receipt, true);
   // While its group moves, one round could find it not yet on one peer, and no longer on another.
   if (found.lost) found = co_await reclaim(receipt, true);
-  found.lost = found.lost && could_tell;
   co_return found;
 }
 
 wire::Task<Bodies::Found> Bodies::reclaim(Ref<Receipt> receipt, bool of_all) {
   if (!context_.mirror.loaded()) co_return Found{};
   const Keeping::Group group = context_.ledger().keeping->group_of(receipt->job);
-  std::set<wire::Address> others = keepers(context_);
-  std::erase_if(others, [&](const wire::Address& peer) {
-    return peer == context_.self.peer || !(of_all || (group.is_followed_by(peer) && context_.roll.responsive(peer)));
+  std::set<wire::Address> asked = keepers(context_);
+  std::erase_if(asked, [&](const wire::Address& peer) {
+    return !of_all && (peer == context_.self.peer || !group.is_followed_by(peer) || !context_.roll.responsive(peer));
   });
   const auto has_it = [&](const auto& reply) {
     return !reply.second.blobs.empty() && hash(reply.second.blobs.front().view()) == receipt->digest;
@@ -120,18 +120,29 @@ wire::Task<Bodies::Found> Bodies::reclaim(Ref<Receipt> receipt, bool of_all) {
     const auto is_done = [&](const wire::Address& peer) {
       return replies.contains(peer) || !context_.roll.health(peer);
     };
-    return std::ranges::any_of(replies, has_it) || std::ranges::all_of(others, is_done);
+    return std::ranges::any_of(replies, has_it) || std::ranges::all_of(asked, is_done);
   };
   const Reclaim request{{}, context_.mirror.home(), {receipt->job, receipt->window, receipt->digest}};
-  const Replies<Reclaim> replies = co_await canvass<Reclaim>(context_, others, request, kReclaimTimeout, enough);
+  const Replies<Reclaim> replies = co_await canvass<Reclaim>(context_, asked, request, kReclaimTimeout, enough);
   if (const auto holder = std::ranges::find_if(replies, has_it); holder != replies.end())
     co_return found_in(holder->second.blobs.front());
 
   std::vector<wire::Address> done_with_it;  // they have let it go, or found it lost
+  std::set<wire::Address> witnesses;
   for (const auto& [peer, reply] : replies) {
     if (group.is_served_by(peer) && reply.archived >= receipt->revision) done_with_it.push_back(peer);
+    if (!reply.emptied) witnesses.insert(peer);
   }
-  co_return Found{nullptr, replies.size() == others.size() || Redundancy(context_.ledger()).enough(done_with_it)};
+  const bool has_aged_out = may_have_aged_out(*receipt) && !could_be_elsewhere(context_, receipt->job, witnesses);
+  co_return Found{nullptr,
+                  replies.size() == asked.size() || has_aged_out || Redundancy(context_.ledger()).enough(done_with_it)};
+}
+
+// An earlier release let a job's last report age out, though the ledger had only its digest.
+bool Bodies::may_have_aged_out(const Receipt& receipt) const {
+  return std::ranges::any_of(context_.ledger().jobs, [&](const auto& other) {
+    return store_.may_have_aged_out(other.second.head - receipt.window);
+  });
 }
 
 }  // namespace holdup::cluster

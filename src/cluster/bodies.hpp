@@ -17,7 +17,7 @@ class Bodies {
     bool lost = false;                               // and never will be: its copies were all lost, or have aged out
   };
 
-  Bodies(Context& context, store::ReportStore& store) : context_(context), own_(context, store) {}
+  Bodies(Context& context, store::ReportStore& store) : context_(context), store_(store), own_(context, store) {}
 
   // Whether enough keepers have synced it.
   wire::Task<bool> lodge(store::Proposal proposal);
@@ -39,8 +39,10 @@ class Bodies {
   wire::Task<> send(wire::Address peer);
   void remember(const store::Proposal& proposal);
   wire::Task<Found> reclaim(Ref<Receipt> receipt, bool of_all);
+  bool may_have_aged_out(const Receipt& receipt) const;
 
   Context& context_;
+  const store::ReportStore& store_;
   Proposals own_;
   std::map<wire::Address, Outbox> outboxes_;
   // The last that this peer lodged of each job, since the job's next report follows on from it. The older half goes

@@ -20,6 +20,14 @@ std::set<wire::Address> keepers(const Context& context) {
   return peers;
 }
 
+bool could_be_elsewhere(const Context& context, const std::string& job, const std::set<wire::Address>& witnesses) {
+  std::vector<wire::Address> others;
+  std::ranges::copy_if(keepers(context), std::back_inserter(others), [&](const wire::Address& peer) {
+    return !witnesses.contains(peer) && context.ledger().keeping->follows(peer, job);
+  });
+  return Redundancy(context.ledger()).enough(others);
+}
+
 Archived::Archived(const Context& context) : keeping_(context.ledger().keeping) {
   const Redundancy redundancy(context.ledger());
   const auto add = [&](const Keeping::Group* group) {

@@ -14,6 +14,9 @@ inline constexpr Nanos kRecallTimeout = 3 * kSecond;
 // The peers that may have reports, this one included: all but those that were removed, or given up and not seen since.
 std::set<wire::Address> keepers(const Context& context);
 
+// Whether all copies of one of the job's reports could be on peers other than those.
+bool could_be_elsewhere(const Context& context, const std::string& job, const std::set<wire::Address>& witnesses);
+
 // How far the peers have synced reports, by what they last said.
 class Archived {
  public:
@@ -39,7 +42,7 @@ wire::Task<Replies<Recall>> recall(Context& context, std::set<wire::Address> pee
 // reports: one is from a peer that has caught up on them, or only one disk is missing, since a report has two copies.
 wire::Task<std::optional<Replies<Recall>>> recall_forgotten(Context& context, Recall request);
 
-// One peer's reports of a job.
+// One run of a job's reports on one peer.
 struct Holding {
   WindowId first = 0, last = 0;
   wire::Address peer;

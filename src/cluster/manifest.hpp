@@ -47,6 +47,8 @@ struct Manifest {
   std::vector<std::pair<SegmentKey, std::uint16_t>> set_aside;
   std::vector<std::uint64_t> set_aside_digests;  // of each slice, if there are any
   std::vector<std::uint64_t> expired_sources;    // whose workers are the spec's `expired`
+  // Only beside a report that could not name the one before, as no peer gave that: its digest, as in its Receipt.
+  std::uint64_t lost_previous = 0;
 
   void set_segments(const std::array<Checksums, kSlicesPerWindow>& slices);
   SliceManifest slice(SliceId id) const;
@@ -56,7 +58,8 @@ struct Manifest {
   Manifest of_set_aside() const;
   // The keys of `slice`, and those that are set aside, in order.
   std::vector<SegmentKey> stored(SliceId id) const;
-  MSGPACK_DEFINE(spec, stream, previous, keys, members, digests, events, set_aside, expired_sources, set_aside_digests)
+  MSGPACK_DEFINE(spec, stream, previous, keys, members, digests, events, set_aside, expired_sources, set_aside_digests,
+                 lost_previous)
 };
 
 }  // namespace holdup::cluster

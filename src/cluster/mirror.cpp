@@ -81,6 +81,17 @@ void apply_write(LedgerState& state, Mirror::Change& change, const ledger::Write
   }
 }
 
+Mirror::Change apply_update(LedgerState& state, const ledger::Update& update) {
+  Mirror::Change change{.snapshot = update.snapshot, .beyond_jobs = update.snapshot};
+  if (update.snapshot) state = {};
+  for (const ledger::Write& write : update.writes) apply_write(state, change, write);
+  for (const std::string& name : change.jobs) {
+    if (!state.jobs.at(name).record) state.jobs.erase(name);
+  }
+  state.revision = update.revision;
+  return change;
+}
+
 }  // namespace
 
 std::optional<WindowId> Job::needed_from() const {
@@ -128,7 +139,8 @@ Mirror::Mirror(wire::Loop& loop, ledger::Ledger& ledger) : loop_(loop), ledger_(
 
 bool Mirror::fresh() const { return loaded() && loop_.now() - answered_at_ < kFreshFor; }
 
-void Mirror::refuse(const std::string& reason) {
+void Mirror::refuse(const std::string& reason, std::function<bool(const LedgerState&)> until) {
+  refuses_until_ = std::move(until);
   refusal_ = "refusing the ledger: " + reason;
   spdlog::error("{}", refusal_);
 }
@@ -164,22 +176,40 @@ wire::Task<> Mirror::follow() {
       answered_at_ = loop_.now();
       if (update->revision > state_.revision) apply(*update);
     }
+    while (refuses_until_) co_await outwait_refusal();
   }
 }
 
+wire::Task<> Mirror::outwait_refusal() try {
+  LedgerState seen = state_;
+  while (!refuses_until_(seen)) {
+    const std::optional<ledger::Update> update = co_await ledger_.follow(seen.revision);
+    if (update && update->revision > seen.revision) {
+      apply_update(seen, *update);
+    } else {
+      co_await wire::sleep(loop_, kRetryPause);
+    }
+  }
+  refuses_until_ = nullptr;
+  refusal_.clear();
+  state_ = std::move(seen);
+  last_change_ = {.snapshot = true, .beyond_jobs = true};
+  announce_change();
+} catch (const std::exception& error) {
+  refuse(error.what());
+}
+
 void Mirror::apply(const ledger::Update& update) {
-  last_change_ = {.snapshot = update.snapshot, .beyond_jobs = update.snapshot};
   try {
-    if (update.snapshot) state_ = {};
-    for (const ledger::Write& write : update.writes) apply_write(state_, last_change_, write);
+    last_change_ = apply_update(state_, update);
   } catch (const std::exception& error) {
     state_ = {};
     return refuse(error.what());
   }
-  for (const std::string& name : last_change_.jobs) {
-    if (!state_.jobs.at(name).record) state_.jobs.erase(name);
-  }
-  state_.revision = update.revision;
+  announce_change();
+}
+
+void Mirror::announce_change() {
   for (const auto& listener : listeners_) listener();
   std::vector<wire::Promise<bool>> woken;
   std::erase_if(waiters_, [&](const auto& entry) {

@@ -91,8 +91,8 @@ class Mirror {
   bool loaded() const { return state_.revision > 0 && refusal_.empty(); }
   // Whether the ledger has answered in the last few seconds.
   bool fresh() const;
-  // Stops following for good: this ledger is not one that the peer can trust.
-  void refuse(const std::string& reason);
+  // Stops following: this ledger is not one that the peer can trust. That is for good, or `until` that holds of it.
+  void refuse(const std::string& reason, std::function<bool(const LedgerState&)> until = nullptr);
   const std::string& refusal() const { return refusal_; }
   std::uint64_t home() const { return ledger_.home(); }
   // Whether a peer whose directory has that `home` is of another cluster, whatever its address.
@@ -115,6 +115,8 @@ class Mirror {
 
   wire::Task<> follow();
   void apply(const ledger::Update& update);
+  wire::Task<> outwait_refusal();
+  void announce_change();
 
   wire::Loop& loop_;
   ledger::Ledger& ledger_;
@@ -122,6 +124,7 @@ class Mirror {
   Change last_change_;
   Nanos answered_at_ = 0;
   std::string refusal_;
+  std::function<bool(const LedgerState&)> refuses_until_;
   std::vector<std::function<void()>> listeners_;
   std::map<std::uint64_t, Waiter> waiters_;
   std::uint64_t next_waiter_ = 0;

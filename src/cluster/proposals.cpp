@@ -41,6 +41,21 @@ const Blob* Proposals::find(std::uint64_t digest) const {
   return &found->second.packed;
 }
 
+std::vector<store::Proposal> Proposals::of(const std::string& job) const {
+  std::vector<store::Proposal> found;
+  for (const auto& [digest, entry] : entries_) {
+    if (entry.job == job && entry.packed.size() > 0) found.push_back(entry);
+  }
+  std::ranges::sort(found, {}, [](const store::Proposal& each) { return std::pair(each.window, each.digest); });
+  return found;
+}
+
+void Proposals::note_if_current() {
+  if (!context_.roll.own_health().current) return;
+  unread_.clear();
+  emptied_ = false;
+}
+
 void Proposals::release(std::uint64_t digest) {
   if (const auto found = entries_.find(digest); found != entries_.end())
     bytes_ -= std::exchange(found->second.packed, {}).size();
@@ -83,8 +98,9 @@ wire::Task<Propose::Reply> Proposals::take(Propose request) {
 wire::Task<Reclaim::Reply> Proposals::give(Reclaim request) {
   if (!context_.mirror.refusal().empty() || context_.mirror.is_foreign(request.home))
     throw Error("this peer's reports are of another ledger");
+  note_if_current();
   const Health& health = context_.roll.own_health();
-  Reclaim::Reply reply{.archived = health.current ? health.archived : 0};
+  Reclaim::Reply reply{.archived = health.current ? health.archived : 0, .emptied = emptied_};
   const std::optional<Blob> packed = co_await read(request.item);
   if (packed) reply.blobs.push_back(*packed);
   co_return reply;
@@ -140,10 +156,15 @@ wire::Task<> Proposals::write_queue() {
 }
 
 wire::Task<> Proposals::sweep() try {
+  note_if_current();
   const Archived archived(context_);
-  const auto is_needed = [&ledger = context_.ledger(), &archived](const Entry& entry) {
+  const auto is_needed = [this, &ledger = context_.ledger(), &archived](const Entry& entry) {
     const Job* job = ledger.job(entry.job);
     if (job == nullptr) return entry.window > ledger.expired;  // the mirror has yet to show the job
+    if (ledger.gave_up(context_.self.peer, entry.window)) {
+      const auto held = store_.range(entry.job);
+      if (held && held->last < entry.window) return true;
+    }
     const auto report = job->reports.find(entry.window);
     if (report == job->reports.end()) return entry.window > job->head;
     return report->second->digest == entry.digest && report->second->revision > archived.of(entry.job);

@@ -2,6 +2,8 @@
 //
 // Invariant: a proposal that was acknowledged stays on this disk until it can no longer be committed, or until the
 // ledger could have dropped the report itself, because enough of the job's keepers have it in their own stores.
+// If this peer was given up meanwhile, the others may have gone on without the report, so it stays until it is filed
+// here.
 #pragma once
 
 #include <unordered_map>
@@ -37,9 +39,10 @@ struct Reclaim : PeerRequest<91> {
   MSGPACK_DEFINE(home, item)
 
   struct Reply {
-    ledger::Revision archived = 0;  // as in Recall::Reply
+    ledger::Revision archived = 0;  // these two as in Recall::Reply
+    bool emptied = false;
     std::vector<Blob> blobs;
-    MSGPACK_DEFINE(archived)
+    MSGPACK_DEFINE(archived, emptied)
   };
 };
 
@@ -51,6 +54,8 @@ class Proposals {
   const Blob* find(std::uint64_t digest) const;
   // Looks in the store too. Throws Error if it cannot tell.
   wire::Task<std::optional<Blob>> read(Propose::Item item);
+  // The job's that are in memory, by window.
+  std::vector<store::Proposal> of(const std::string& job) const;
   // The store has this one, so it need not be in memory too.
   void release(std::uint64_t digest);
   // Waits for the syncs of all that has been proposed so far.
@@ -64,6 +69,8 @@ class Proposals {
 
   wire::Task<Propose::Reply> take(Propose request);
   wire::Task<Reclaim::Reply> give(Reclaim request);
+  // Once the peer is current, all that it had to keep of an earlier boot is in its store.
+  void note_if_current();
   Entry& add(const store::Proposal& proposal);
   wire::Task<bool> await_sync();
   // The only user of the log, so no file is deleted while it is written to.
@@ -79,6 +86,7 @@ class Proposals {
   std::set<FileNumber> files_, unread_;
   std::vector<store::Proposal> queue_;
   std::vector<wire::Promise<bool>> waiters_;  // for that
+  bool emptied_ = store_.jobs().empty();
   bool writing_ = false;
   wire::Promise<bool> woken_;
   wire::Scope scope_;

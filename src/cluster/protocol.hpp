@@ -62,10 +62,12 @@ struct Health {
   bool short_of_room = false;                    // it seconds a peer that asks for a higher floor
   std::map<StreamId, Strain> strains;            // of the large jobs that it has a part in
   bool votes = false;                            // it runs a member of the ledger, which does
-  bool cut_off = false;  // it cannot call more of the peers that call it than the cluster can do without
+  bool cut_off = false;       // it cannot call more of the peers that call it than the cluster can do without
+  std::uint64_t refiled = 0;  // how often it has come back with reports that the others may have taken for lost
   MSGPACK_DEFINE(boot, following, accepting, current, ready, drained_onto, archived, damaged, slow_disk, repaired,
                  stalled, most_stalled, decoding_wait, why_not_ready, drain_awaits, disk_full, regained, shed_spares,
-                 compared, pin_trouble, no_room_for, room_bytes, live_bytes, short_of_room, strains, votes, cut_off)
+                 compared, pin_trouble, no_room_for, room_bytes, live_bytes, short_of_room, strains, votes, cut_off,
+                 refiled)
 };
 
 // One window's analysis.
@@ -208,8 +210,8 @@ struct Recall : PeerRequest<70> {
   struct Reply {
     ledger::Revision archived = 0;  // as in Health; 0 unless it is current
     std::vector<store::Published> reports;
-    std::vector<std::pair<std::string, WindowId>> listed;  // each with its last report's window
-    std::vector<WindowId> firsts;                          // their first reports' windows
+    std::vector<std::pair<std::string, WindowId>> listed;  // once for each run of its reports, with the last window
+    std::vector<WindowId> firsts;                          // those runs' first windows
     bool emptied = false;  // it began with no reports and has not caught up, so what it lacks shows nothing
     MSGPACK_DEFINE(archived, reports, listed, firsts, emptied)
   };

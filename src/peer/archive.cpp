@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "peer/fork.hpp"
 #include "replication/retire.hpp"
 
 namespace holdup::peer {
@@ -33,6 +34,10 @@ bool add_following(const cluster::Job& job, WindowId last, std::vector<cluster::
   return true;
 }
 
+WindowId window_in(const std::map<std::string, WindowId>& windows, const std::string& job) {
+  return windows.contains(job) ? windows.at(job) : 0;
+}
+
 cluster::Ref<cluster::Receipt> receipt_of(store::Published report) {
   return std::make_shared<cluster::Stored<cluster::Receipt>>(cluster::Stored<cluster::Receipt>{{std::move(report)}});
 }
@@ -51,7 +56,8 @@ Archive::Archive(cluster::Context& context, store::ReportStore& store, cluster::
 }
 
 wire::Task<cluster::Recall::Reply> Archive::recall(cluster::Recall request) {
-  if (!context_.mirror.refusal().empty()) throw Error("this peer's reports are of another history than the ledger's");
+  if (!context_.mirror.refusal().empty() || !disputed_.empty())
+    throw Error("this peer's reports are of another history than the ledger's");
   if (context_.mirror.is_foreign(request.home)) throw Error("this peer's reports are of another ledger");
   if (store_.blind()) throw Error("this peer cannot tell which reports it has");
   const cluster::Health& health = context_.roll.own_health();
@@ -73,11 +79,13 @@ wire::Task<cluster::Recall::Reply> Archive::recall(cluster::Recall request) {
 }
 
 wire::Task<cluster::Recall::Reply> Archive::list_jobs(cluster::Recall request, cluster::Recall::Reply reply) {
-  for (store::ReportStore::Range& held : store_.jobs()) {
+  for (const store::ReportStore::Range& held : store_.jobs()) {
     if (reply.listed.size() >= std::min(request.limit, kListedJobs)) break;
     if (held.job <= request.job) continue;
-    reply.listed.emplace_back(std::move(held.job), held.last);
-    reply.firsts.push_back(held.first);
+    for (const store::ReportStore::Range& run : store_.runs(held.job)) {
+      reply.listed.emplace_back(run.job, run.last);
+      reply.firsts.push_back(run.first);
+    }
   }
   co_return reply;
 }
@@ -99,21 +107,52 @@ void Archive::note_change() {
 void Archive::check_ledger() {
   for (const store::ReportStore::Range& held : store_.jobs()) {
     const cluster::Job* job = context_.ledger().job(held.job);
-    if (held.last > std::max(job ? job->head : 0, context_.ledger().expired)) {
-      return refuse_for_lacking(held.last);
-    }
+    if (held.last > std::max(job ? job->head : 0, context_.ledger().expired)) dispute({held.job, held.last});
   }
 }
 
-void Archive::refuse_for_lacking(WindowId window) {
+void Archive::dispute(const Lineage::Held& held) {
+  disputed_[held.job] = held.window;
+  fall_behind();
+  const auto is_accepted = [window = held.window](const cluster::LedgerState& ledger) {
+    return is_loss_accepted(ledger, window);
+  };
+  if (!context_.mirror.loaded() || is_accepted(context_.ledger())) return;
   context_.mirror.refuse(
-      fmt::format("it lacks the report of window {} that this peer has, so it has lost writes", window));
+      fmt::format("it lacks the report of window {} that this peer has, so it has lost writes. If it "
+                  "was restored from a backup, run `holdup admin give-up {}`",
+                  held.window, context_.self.peer),
+      is_accepted);
 }
 
-WindowId Archive::last_held(const std::string& job) const {
-  const auto last_in = [&](const auto& windows) { return windows.contains(job) ? windows.at(job) : 0; };
+wire::Task<bool> Archive::yield_to_ledger() try {
+  for (const auto& [job, window] : std::map(disputed_)) {
+    dispute({job, window});
+    if (!context_.mirror.loaded()) break;
+    const std::optional<WindowId> shared = co_await find_fork(context_, store_, job, window);
+    if (!shared) continue;
+    const auto set_aside = [&store = store_, job = job, shared] { store.set_aside_after(job, *shared); };
+    co_await wire::offload(context_.loop, wire::Lane::disk, set_aside);
+    spdlog::warn("reports of windows {} to {} are set aside, as the ledger has lost them", *shared + 1, window);
+    lineage_.forget(job);
+    disputed_.erase(job);
+  }
+  const bool done = disputed_.empty();
+  co_return done;
+} catch (const Error& error) {
+  spdlog::debug("cannot set reports aside: {}", error.what());
+  co_return false;
+}
+
+WindowId Archive::last_saved(const std::string& job) const {
   const auto range = store_.range(job);
-  return std::max(range ? range->last : last_in(aged_out_), last_in(lost_));
+  return range ? range->last : window_in(aged_out_, job);
+}
+
+WindowId Archive::last_held(const std::string& job) const { return std::max(last_saved(job), window_in(lost_, job)); }
+
+bool Archive::misses(const std::string& job, WindowId window) const {
+  return last_saved(job) < window && window <= window_in(lost_, job);
 }
 
 bool Archive::lacks_forgotten(const std::string& job, WindowId last) const {
@@ -143,8 +182,12 @@ bool Archive::stuck_on_disk() const { return syncing_since_ && context_.loop.now
 
 void Archive::plan(Round& round, const std::string& name, const cluster::Job& job, ledger::Revision compared) {
   const cluster::Keeping& keeping = *context_.ledger().keeping;
-  if (!keeping.follows(context_.self.peer, name)) return;
   WindowId last = last_held(name);
+  // The next reports may be only among its proposals, whoever keeps the job now.
+  const bool refiles = keeping.is_fleet() && last < job.head &&
+                       context_.ledger().gave_up(context_.self.peer, last + 1) && store_.range(name);
+  if (!keeping.follows(context_.self.peer, name) && !refiles) return;
+  refiles_ |= refiles;
   if (last == job.head && job.head_revision > compared && job.reports.contains(last) && store_.range(name))
     round.receipts.push_back(job.reports.at(last));
   if (last >= job.head) return;
@@ -168,6 +211,11 @@ wire::Task<> Archive::keep_up() {
     if (store_.blind()) {  // it cannot tell where to go on from
       while (store_.blind()) co_await wire::sleep(context_.loop, kRetryPause);
       check_ledger();
+      continue;
+    }
+    if (!disputed_.empty()) {
+      const bool yielded = co_await yield_to_ledger();
+      if (!yielded) co_await wire::sleep(context_.loop, kRetryPause);
       continue;
     }
     if (std::exchange(may_lack_forgotten_, false)) {
@@ -207,6 +255,7 @@ wire::Task<> Archive::keep_up() {
     emptied_ = emptied_ && !health.current;
     if (saved && found) compared = revision;
     if (health.current) {
+      health.refiled += std::exchange(refiles_, false) ? 1 : 0;
       health.archived = followed_ = revision;
       for (const auto& [job, deferral] : deferrals_) health.archived = std::min(health.archived, deferral.after);
     }
@@ -293,12 +342,17 @@ wire::Task<Archive::Receipts> Archive::recall_next(std::string job) {
              return !reply.second.reports.empty() && reply.second.reports.front().previous <= last;
            });
   };
-  // A gap costs the reports that are held, so every peer must have been heard. With none held, it is enough to hear one
-  // that has saved later reports, as earlier ones can still be put in front. (One that is cut off may feel current and
-  // have seen none of them.)
+  // What a silent peer has can be put in its place later. So it is enough to hear one of the peers that any report was
+  // on or, with none held, one that has saved later reports. (One that is cut off may feel current and have seen none.)
   const auto conclusive = [&](const Replies& replies) {
+    std::set<wire::Address> witnesses;
+    if (!emptied_) witnesses.insert(context_.self.peer);
+    for (const auto& [peer, reply] : replies) {
+      if (!reply.emptied) witnesses.insert(peer);
+    }
     const auto saved_later = [&](const auto& reply) { return reply.second.archived >= later; };
-    return settled(replies) || (!store_.range(job) && std::ranges::any_of(replies, saved_later));
+    return settled(replies) || !cluster::could_be_elsewhere(context_, job, witnesses) ||
+           (!store_.range(job) && std::ranges::any_of(replies, saved_later));
   };
   const auto enough = [&](const Replies& replies) {
     const auto worth_awaiting = [&](const wire::Address& peer) {
@@ -331,7 +385,24 @@ wire::Task<Archive::Receipts> Archive::recall_next(std::string job) {
     }
   }
   std::erase_if(reports, [&](const auto& report) { return report->window > head; });
+  if (reports.empty() || reports.front()->previous <= last) co_return reports;
+  const std::optional<Receipts> unfiled = co_await unfiled_before(reports.front());
+  if (!unfiled) co_return Receipts();
+  reports.insert(reports.begin(), unfiled->begin(), unfiled->end());
   co_return reports;
+}
+
+wire::Task<std::optional<Archive::Receipts>> Archive::unfiled_before(cluster::Ref<cluster::Receipt> next) {
+  std::vector<store::Proposal> proposals = bodies_.own().of(next->job);
+  std::erase_if(proposals, [&, last = last_held(next->job)](const store::Proposal& each) {
+    return each.window <= last || each.window > next->previous;
+  });
+  Receipts unfiled;
+  if (proposals.empty()) co_return unfiled;
+  const cluster::Bodies::Found found = co_await bodies_.find(next);
+  if (!found.report && !found.lost) co_return std::nullopt;
+  std::ranges::transform(committed_among(proposals, found.report.get()), std::back_inserter(unfiled), receipt_of);
+  co_return unfiled;
 }
 
 wire::Task<bool> Archive::recover_forgotten() {
@@ -343,18 +414,16 @@ wire::Task<bool> Archive::recover_forgotten() {
     cluster::Catalog catalog;
     for (const auto& [peer, reply] : *replies) {
       cluster::add_listed(catalog, peer, reply);
-      if (reply.listed.size() == kListedJobs) {
+      if (reply.listed.size() >= kListedJobs) {
         const std::string& end = reply.listed.back().first;
         all_listed_through = std::min(all_listed_through.value_or(end), end);
       }
     }
-    const bool all_heard = std::ranges::all_of(cluster::keepers(context_),
-                                               [&](const wire::Address& peer) { return replies->contains(peer); });
     for (const auto& [job, holdings] : catalog) {
       if (all_listed_through && job > *all_listed_through) break;
       if (!context_.ledger().keeping->serves(context_.self.peer, job)) continue;
       for (const cluster::Holding& holding : holdings) {
-        const bool recovered = co_await recover(job, holding, all_heard);
+        const bool recovered = co_await recover(job, holding);
         if (!recovered) co_return false;
       }
     }
@@ -363,7 +432,7 @@ wire::Task<bool> Archive::recover_forgotten() {
   }
 }
 
-wire::Task<bool> Archive::recover(std::string job, cluster::Holding source, bool all_heard) {
+wire::Task<bool> Archive::recover(std::string job, cluster::Holding source) {
   cluster::Recall request{{}, job, last_held(job), kRecallReports};
   while (request.after < source.last && lacks_forgotten(job, source.last)) {
     auto reply = co_await cluster::recall(context_, source.peer, request);
@@ -371,7 +440,6 @@ wire::Task<bool> Archive::recover(std::string job, cluster::Holding source, bool
     // Later ones are of a generation that this peer's ledger does not show yet.
     std::erase_if(reply->reports, [this](const auto& report) { return report.window > context_.ledger().expired; });
     if (reply->reports.empty()) break;
-    if (!all_heard && store_.range(job) && reply->reports.front().previous > request.after) co_return false;
     request.after = reply->reports.back().window;
     const bool saved = co_await save(std::move(reply->reports));
     if (!saved) co_return false;
@@ -417,8 +485,8 @@ wire::Task<bool> Archive::save(std::vector<store::Published> reports, const std:
     const auto compare = [&lineage = lineage_, shared, expired = context_.ledger().expired] {
       return lineage.contradicted(*shared, expired);
     };
-    if (const auto window = co_await wire::offload(context_.loop, wire::Lane::disk, compare)) {
-      refuse_for_lacking(*window);
+    if (const auto held = co_await wire::offload(context_.loop, wire::Lane::disk, compare)) {
+      dispute(*held);
       co_return false;
     }
     for (store::Published& report : std::exchange(*shared, {})) {
@@ -446,9 +514,9 @@ wire::Task<> Archive::retire_surplus() try {
   // The next report follows on from the last, whose body the ledger may not have.
   for (auto& [name, floor] : surplus) {
     const cluster::Job* job = context_.ledger().job(name);
-    if (job && job->needed_from() && job->head != 0 && !job->reports.at(job->head)->has_body())
-      floor = std::min(floor, job->head);
+    if (job && job->head != 0 && !job->reports.at(job->head)->has_body()) floor = std::min(floor, job->head);
   }
+  std::erase_if(surplus, [&](const auto& each) { return !store_.would_drop(each.first, each.second); });
   if (surplus.empty()) co_return;
   const std::string key = cluster::keys::retired_reports(context_.self.peer);
   const bool retired = co_await replication::retire_own(context_, key, pack(surplus));

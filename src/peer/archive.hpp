@@ -28,6 +28,8 @@ class Archive {
 
   // The job's last report that it has, has let go or has found to be lost; or 0.
   WindowId last_held(const std::string& job) const;
+  // Whether it has taken that report for lost, and has no later one.
+  bool misses(const std::string& job, WindowId window) const;
 
  private:
   using Receipts = std::vector<cluster::Ref<cluster::Receipt>>;  // in order within each job
@@ -52,9 +54,14 @@ class Archive {
   void fall_behind();
   wire::Task<> keep_up();
   wire::Task<> watch_saves();
-  // Refuses a ledger that lacks a report which this peer has.
+  // Looks for reports which this peer has and the ledger lacks.
   void check_ledger();
-  void refuse_for_lacking(WindowId window);
+  // Refuses the ledger, until an operator accepts that it has lost that report.
+  void dispute(const Lineage::Held& held);
+  // Sets aside the reports that the ledger's history does not have. Returns whether none is left.
+  wire::Task<bool> yield_to_ledger();
+  // The job's last report that it has, or has let go; or 0.
+  WindowId last_saved(const std::string& job) const;
   // Every job's last report as of revision `compared` is known to be the one held.
   void plan(Round& round, const std::string& name, const cluster::Job& job, ledger::Revision compared);
   // Adds what it can get of the next reports of the jobs that are behind. Returns whether they reach their heads.
@@ -63,11 +70,12 @@ class Archive {
   wire::Task<bool> find_bodies(Round& round);
   // The job's next reports from other peers; none if the peers that may have them do not answer.
   wire::Task<Receipts> recall_next(std::string job);
+  // The reports between the last one held and `next` that are among its own proposals. Nothing if it cannot tell yet.
+  wire::Task<std::optional<Receipts>> unfiled_before(cluster::Ref<cluster::Receipt> next);
   // Fetches what other peers have of the jobs that the ledger has forgotten. Returns whether it has all of that now.
   wire::Task<bool> recover_forgotten();
-  // Unless `all_heard`, it will not cross a gap, which would drop the reports before it.
-  wire::Task<bool> recover(std::string job, cluster::Holding source, bool all_heard);
-  // Refuses the ledger instead, if they are of another history than this peer's. Given the `urgent` jobs, it may defer
+  wire::Task<bool> recover(std::string job, cluster::Holding source);
+  // Disputes the ledger instead, if they are of another history than this peer's. Given the `urgent` jobs, it may defer
   // the others' reports.
   wire::Task<bool> save(std::vector<store::Published> reports, const std::set<std::string>* urgent = nullptr);
   bool defer(store::Published& report);
@@ -86,6 +94,8 @@ class Archive {
   std::map<std::string, WindowId> lost_;      // each job's last report that no peer has
   Lineage lineage_{store_};                   // only `save` uses it
   std::map<std::string, WindowId> aged_out_;  // each job's last report, where that has been saved and then retired
+  std::map<std::string, WindowId> disputed_;  // each job's last report, where the ledger's history lacks that
+  bool refiles_ = false;                      // it is catching up on a time for which it was given up
   bool may_lack_forgotten_ = false;
   bool emptied_ = store_.jobs().empty();  // and it has not caught up yet
   std::uint64_t lapses_ = 0;

@@ -111,23 +111,29 @@ wire::Task<bool> Backfill::compare(std::set<wire::Address> peers) {
         archive_.fetch_forgotten();
         co_return false;
       }
-      const WindowId first = store_.range(job).value_or(store::ReportStore::Range{}).first;
-      if (holding.first >= first) continue;
-      const bool reached = co_await reach_back(job, holding);
-      done = done && reached;
+      if (!archive_.misses(job, holding.last)) continue;
+      const bool appended = co_await append_last(job, holding);
+      done = done && appended;
     }
+    const bool filled = co_await fill(job, std::vector(holdings.begin(), holdings.end()));
+    done = done && filled;
   }
   co_return done;
 }
 
-wire::Task<bool> Backfill::begin_at_the_end(std::string job, cluster::Holding source) try {
+wire::Task<bool> Backfill::begin_at_the_end(std::string job, cluster::Holding source) {
   if (const cluster::Job* known = context_.ledger().job(job)) {
     co_return archive_.last_held(job) >= (known->reports.empty() ? 0 : known->reports.begin()->first);
   }
   if (source.last > context_.ledger().expired || !archive_.lacks_forgotten(job, source.last)) co_return true;
+  co_return co_await append_last(job, source);
+}
+
+wire::Task<bool> Backfill::append_last(std::string job, cluster::Holding source) try {
   const cluster::Recall request{{}, job, source.last - 1, 1};
   auto reply = co_await cluster::recall(context_, source.peer, request);
-  if (!reply || reply->reports.empty() || context_.ledger().job(job) != nullptr) co_return false;
+  if (!reply || reply->reports.empty() || reply->reports.front().window != source.last) co_return false;
+  if (context_.ledger().job(job) != nullptr && !archive_.misses(job, source.last)) co_return false;
   const auto append = [&store = store_, last = std::move(reply->reports)] { store.append(last); };
   co_await wire::offload(context_.loop, wire::Lane::disk, append);
   co_return true;
@@ -136,14 +142,30 @@ wire::Task<bool> Backfill::begin_at_the_end(std::string job, cluster::Holding so
   co_return false;
 }
 
-wire::Task<bool> Backfill::reach_back(std::string job, cluster::Holding source) try {
-  for (std::uint32_t windows = 1;;) {
-    const auto read = [&store = store_, job] { return store.read(job, 0, 1); };
-    const std::vector<store::Published> own = co_await wire::offload(context_.loop, wire::Lane::disk, read);
-    const WindowId wanted = own.empty() ? 0 : own.front().previous;
-    if (wanted == 0 || wanted < source.first || wanted > source.last) co_return true;
+wire::Task<bool> Backfill::fill(std::string job, std::vector<cluster::Holding> sources) {
+  std::ranges::stable_sort(sources, std::greater(), &cluster::Holding::last);  // so that room goes to the newest
+  bool done = true;
+  for (const cluster::Holding& source : sources) {
+    const std::vector<store::ReportStore::Range> runs = store_.runs(job);
+    for (std::size_t i = runs.size(); i-- > 0;) {
+      const WindowId after = std::max(i == 0 ? 0 : runs[i - 1].last, source.first - 1);
+      if (after >= std::min(source.last, runs[i].first - 1)) continue;
+      const bool reached = co_await reach_back(job, source, after, runs[i].first);
+      done = done && reached;
+    }
+  }
+  co_return done;
+}
 
-    const cluster::Recall request{{}, job, std::max<WindowId>(wanted - windows, 0), windows};
+wire::Task<bool> Backfill::reach_back(std::string job, cluster::Holding source, WindowId after, WindowId before) try {
+  for (std::uint32_t windows = 1;;) {
+    const auto read = [&store = store_, job, before] { return store.read(job, before, 1); };
+    const std::vector<store::Published> own = co_await wire::offload(context_.loop, wire::Lane::disk, read);
+    if (own.empty() || own.front().window != before) co_return true;  // it keeps no more
+    const WindowId wanted = source.last < before ? source.last : own.front().previous;
+    if (wanted <= after) co_return true;
+
+    const cluster::Recall request{{}, job, std::max<WindowId>(wanted - windows, after), windows};
     auto reply = co_await cluster::recall(context_, source.peer, request);
     if (!reply) co_return false;
     std::erase_if(reply->reports, [&](const store::Published& report) { return report.window > wanted; });
@@ -152,15 +174,15 @@ wire::Task<bool> Backfill::reach_back(std::string job, cluster::Holding source) 
       windows /= 2;
       continue;
     }
-    const WindowId first = reply->reports.front().window;
+    before = reply->reports.front().window;
     const auto prepend = [&store = store_,
                           earlier = std::make_shared<const std::vector<store::Published>>(std::move(reply->reports)),
                           next = own.front()] {
-      if (follows_on(earlier->back(), next)) store.prepend(*earlier, next.window);
+      if (earlier->back().window != next.previous || follows_on(earlier->back(), next))
+        store.prepend(*earlier, next.window);
       return true;
     };
     co_await wire::offload(context_.loop, wire::Lane::disk, prepend);
-    if (store_.range(job).value_or(store::ReportStore::Range{}).first != first) co_return true;  // it keeps no more
     windows = std::min(2 * windows, cluster::kRecallReports);
   }
 } catch (const Error& error) {

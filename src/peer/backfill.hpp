@@ -20,8 +20,12 @@ class Backfill {
   std::vector<std::size_t> groups_to_join(const std::set<wire::Address>& live) const;
   wire::Task<> join(std::vector<std::size_t> groups, cluster::Ref<cluster::Keeping> compared_under);
   wire::Task<> discard_others();
-  // Puts the source's earlier reports of the job before those held. False if it must be tried again.
-  wire::Task<bool> reach_back(std::string job, cluster::Holding source);
+  // These three return false if they must be tried again.
+  wire::Task<bool> append_last(std::string job, cluster::Holding source);
+  // Fetches what the sources have before each run that this peer holds of the job.
+  wire::Task<bool> fill(std::string job, std::vector<cluster::Holding> sources);
+  // Puts the source's reports between windows `after` and `before` in front of the run that begins at the latter.
+  wire::Task<bool> reach_back(std::string job, cluster::Holding source, WindowId after, WindowId before);
 
   cluster::Context& context_;
   store::ReportStore& store_;

@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "cluster/manifest.hpp"
+
 namespace holdup::peer {
 namespace {
 
@@ -27,6 +29,22 @@ bool follows_on(const store::Published& earlier, const store::Published& later) 
          names_as_previous(later.report(), closing_field(earlier.report(), "digest"));
 }
 
+std::vector<store::Published> committed_among(std::span<const store::Proposal> proposals,
+                                              const store::Published* next) {
+  std::set<std::string> named;
+  for (const store::Proposal& each : proposals)
+    named.insert(closing_field(unpack<store::Published>(each.packed.view()).report(), "previous"));
+  if (next != nullptr) named.insert(closing_field(next->report(), "previous"));
+  const std::uint64_t lost = next != nullptr ? unpack<cluster::Manifest>(next->manifest).lost_previous : 0;
+  std::vector<store::Published> committed;
+  for (const store::Proposal& each : proposals) {
+    auto report = unpack<store::Published>(each.packed.view());
+    if (each.digest == lost || named.contains(closing_field(report.report(), "digest")))
+      committed.push_back(std::move(report));
+  }
+  return committed;
+}
+
 Lineage::Tip Lineage::held_tip(const std::string& job) {
   const auto held = store_.range(job);
   if (!held) return {};
@@ -36,17 +54,17 @@ Lineage::Tip Lineage::held_tip(const std::string& job) {
   return {held->last, closing_field(last.front().report(), "digest")};
 }
 
-std::optional<WindowId> Lineage::contradicted(std::span<const store::Published> reports, WindowId expired) {
+std::optional<Lineage::Held> Lineage::contradicted(std::span<const store::Published> reports, WindowId expired) {
   std::set<std::string> begun;
   for (const store::Published& report : reports) {
     const Tip tip = begun.insert(report.job).second ? held_tip(report.job) : tips_.at(report.job);
     const std::string text = report.report();
     Tip next{report.window, closing_field(text, "digest")};
     const bool afresh = report.previous < tip.window && tip.window <= expired;
-    const bool after_a_gap = report.previous > tip.window;  // the store then drops what it held
+    const bool after_a_gap = report.previous > tip.window;
     const bool follows = report.previous == tip.window && names_as_previous(text, tip.digest);
     if (report.window == tip.window ? next.digest != tip.digest : !(afresh || after_a_gap || follows))
-      return tip.window;
+      return Held{report.job, tip.window};
     tips_[report.job] = std::move(next);
   }
   return std::nullopt;

@@ -26,7 +26,7 @@ ledger::Transaction change(const cluster::LedgerState& ledger, const wire::Addre
 }  // namespace
 
 Membership::Membership(cluster::Context& context, std::string zone, int tolerate) : context_(context) {
-  if (!zone.empty()) scope_.spawn(outlive_being_given_up());
+  scope_.spawn(outlive_being_given_up());
   scope_.spawn(enrol(std::move(zone), tolerate));
 }
 
@@ -51,7 +51,7 @@ wire::Task<> Membership::enrol(std::string zone, int tolerate) {
   }
 }
 
-// A peer may have been given up while it was only cut off. Its zone must then count again, without a restart.
+// A peer may have been given up while it was only cut off. It and its zone must then count again, without a restart.
 wire::Task<> Membership::outlive_being_given_up() {
   for (;;) {
     co_await wire::sleep(context_.loop, kSecond);

@@ -14,6 +14,7 @@
 #include "holder/scout.hpp"
 #include "peer/archive.hpp"
 #include "peer/backfill.hpp"
+#include "peer/last_reports.hpp"
 #include "peer/membership.hpp"
 #include "peer/mender.hpp"
 #include "peer/retrieval.hpp"
@@ -74,6 +75,7 @@ struct Node::Impl {
     context.mirror.on_change([this] { was_enrolled |= enrolled(); });
     replication::serve_windows(context, segments);
     scope.spawn(review());
+    scope.spawn(keep_last_reports_whole(context, bodies.own()));
     scope.spawn(await_vacancy(options.start_again));
   }
 

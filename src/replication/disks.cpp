@@ -11,7 +11,7 @@ Disks live_disks(const cluster::Context& context, bool staying_only) {
     if (record->duty == cluster::Duty::removed || (staying_only && record->duty != cluster::Duty::active)) continue;
     const auto health = context.roll.health(peer);
     if (!health) continue;
-    const std::uint64_t losses = health->damaged + health->regained + health->shed_spares;
+    const std::uint64_t losses = health->damaged + health->regained + health->shed_spares + health->refiled;
     found.insert({peer, health->boot, losses, redundancy.tolerate(), redundancy.zones_bind()});
   }
   return found;

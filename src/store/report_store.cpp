@@ -3,6 +3,7 @@
 // run of the records of report_record.hpp.
 //
 // Every report names the one before it, so a record or a whole chunk that has gone is noticed like any other damage.
+// A gap that is known is told from that by an empty file, which is named for the last window before the gap.
 #include "store/report_store.hpp"
 
 #include <spdlog/spdlog.h>
@@ -22,7 +23,8 @@ namespace holdup::store {
 namespace {
 
 constexpr FileKind kReportFiles{"reports", 1};
-constexpr FileKind kAsideFiles{"unreadable", 1};
+constexpr FileKind kGapFiles{"gap", 1};
+constexpr FileKind kUnreadableFiles{"unreadable", 1}, kSupersededFiles{"superseded", 1};
 // A torn chunk before the others would count as damage to them all, so one is written under this name first.
 constexpr const char* kUnfinishedChunk = "unfinished-reports";
 constexpr std::uint64_t kMaxChunkBytes = 512 * kKiB;
@@ -42,6 +44,7 @@ struct Chunk {
   WindowId first = 0;
   std::uint64_t bytes = 0;
   Condition condition = Condition::sound;
+  WindowId gap_after = 0;  // its last window, if the next chunk is known not to follow on from that
 };
 
 struct Job {
@@ -51,7 +54,10 @@ struct Job {
   std::size_t hidden = 0;  // the chunks that are not served: up to the last abandoned one, but never the newest
 
   // No report of that chunk is later than this.
-  WindowId end_of(std::size_t chunk) const { return chunk + 1 < chunks.size() ? chunks[chunk + 1].first - 1 : last; }
+  WindowId end_of(std::size_t chunk) const {
+    if (chunks[chunk].gap_after != 0) return chunks[chunk].gap_after;
+    return chunk + 1 < chunks.size() ? chunks[chunk + 1].first - 1 : last;
+  }
   WindowId oldest_chunk_end() const { return end_of(0); }
   // The chunk that would hold the window, or the first.
   std::size_t place_of(WindowId window) const {
@@ -79,9 +85,9 @@ struct Piece {
 
 std::string group_of(const std::string& job) { return fmt::format("{:016x}{:016x}", hash(job, 1), hash(job, 2)); }
 
-std::string chunk_name(const std::string& group, WindowId first) {
-  return FileName{group, static_cast<std::uint64_t>(first)}.text(kReportFiles);
-}
+FileName file_of(const std::string& group, WindowId window) { return {group, static_cast<std::uint64_t>(window)}; }
+std::string chunk_name(const std::string& group, WindowId first) { return file_of(group, first).text(kReportFiles); }
+std::string gap_name(const std::string& group, WindowId after) { return file_of(group, after).text(kGapFiles); }
 
 void encode(const Published& report, std::string& into) { Record::write(pack(report), into); }
 
@@ -146,8 +152,20 @@ struct ReportStore::Impl {
     for (const FileName& name : adopt_files(disk, kReportFiles)) {
       groups[name.group].push_back({static_cast<WindowId>(name.number), disk.open(name.text(kReportFiles))->size()});
     }
+    for (const FileName& name : adopt_files(disk, kGapFiles)) {
+      std::deque<Chunk>& chunks = groups[name.group];
+      const auto after = static_cast<WindowId>(name.number);
+      const auto next = std::ranges::upper_bound(chunks, after, {}, &Chunk::first);
+      if (next == chunks.begin() || std::prev(next)->gap_after != 0) {
+        disk.remove(name.text(kGapFiles));  // its chunk was never written, or has been deleted
+      } else {
+        std::prev(next)->gap_after = after;
+      }
+    }
     for (auto& [group, chunks] : groups) recover(group, std::move(chunks));
-    aside = adopt_files(disk, kAsideFiles);
+    for (const FileKind& kind : {kUnreadableFiles, kSupersededFiles}) {
+      for (const FileName& name : adopt_files(disk, kind)) aside[name.text(kind)] = name;
+    }
   }
 
   // Takes these chunks as a job's, up to the last sound report in them. What follows that was torn by a crash.
@@ -171,6 +189,7 @@ struct ReportStore::Impl {
       }
       chunks.back().bytes = records.back().end;
       if (file->size() != records.back().end) file->truncate(records.back().end);
+      mark_gap(group, chunks.back(), 0);
       const std::scoped_lock lock(mutex);
       Job& job = jobs[records.back().link.job] = {std::move(chunks), records.back().link.window};
       for (const Chunk& chunk : job.chunks) job.bytes += chunk.bytes;
@@ -179,6 +198,15 @@ struct ReportStore::Impl {
     }
     const std::scoped_lock lock(mutex);
     unread.erase(group);
+  }
+
+  // With 0, there is none after the chunk.
+  void mark_gap(const std::string& group, Chunk& chunk, WindowId after) {
+    if (chunk.gap_after == after) return;
+    if (chunk.gap_after != 0) disk.remove(gap_name(group, chunk.gap_after));
+    if (after != 0) disk.open(gap_name(group, after));
+    const std::scoped_lock lock(mutex);
+    chunk.gap_after = after;
   }
 
   void set_condition(const std::string& name, std::size_t chunk, Condition condition) {
@@ -232,6 +260,7 @@ struct ReportStore::Impl {
   void drop_oldest_chunk(Jobs::iterator job) {
     const Chunk chunk = job->second.chunks.front();
     disk.remove(chunk_name(group_of(job->first), chunk.first));
+    mark_gap(group_of(job->first), job->second.chunks.front(), 0);
     const std::scoped_lock lock(mutex);
     bytes -= chunk.bytes;
     unsound.erase({job->first, chunk.first});
@@ -249,11 +278,13 @@ struct ReportStore::Impl {
       reports = reports.subspan(1);
       return std::nullopt;
     }
-    while (jobs.contains(first.job) && jobs.at(first.job).last != first.previous)
-      drop_oldest_chunk(jobs.find(first.job));
-
-    const Chunk* newest = jobs.contains(first.job) ? &jobs.at(first.job).chunks.back() : nullptr;
-    const bool extends = newest != nullptr && newest->bytes < chunk_bytes && newest->condition == Condition::sound;
+    Chunk* newest = jobs.contains(first.job) ? &jobs.at(first.job).chunks.back() : nullptr;
+    if (newest != nullptr) {
+      const WindowId last = jobs.at(first.job).last;
+      mark_gap(group_of(first.job), *newest, last == first.previous ? 0 : last);
+    }
+    const bool extends = newest != nullptr && newest->bytes < chunk_bytes && newest->condition == Condition::sound &&
+                         newest->gap_after == 0;
     Piece piece{first.job, extends ? *newest : Chunk{first.window}};
     do {
       encode(*reports.front(), piece.records);
@@ -298,7 +329,8 @@ struct ReportStore::Impl {
 
   Range range_of(const std::string& name, const Job& job) const {
     const auto tail = tails.find(name);
-    return {name, job.chunks[job.hidden].first, tail == tails.end() ? job.last : tail->second.back()->window};
+    return {name, job.chunks[job.hidden].first, tail == tails.end() ? job.last : tail->second.back()->window,
+            edits.contains(name) ? edits.at(name) : 0};
   }
 
   void read_tail(const std::string& job, WindowId from, std::size_t limit, std::vector<Published>& found) const {
@@ -343,17 +375,19 @@ struct ReportStore::Impl {
     }
   }
 
-  void write_whole(const std::string& job, WindowId first, std::string_view records) {
+  void write_whole(const std::string& name, std::string_view records) {
     disk.remove(kUnfinishedChunk);
     const auto file = disk.open(kUnfinishedChunk);
     file->write(0, std::array{records});
     file->sync();
-    disk.rename(kUnfinishedChunk, chunk_name(group_of(job), first));
+    disk.rename(kUnfinishedChunk, name);
   }
 
-  // Syncs the last of the reports as a chunk before the job's first. Returns the rest.
-  std::span<const Published> prepend_some(std::span<const Published> reports) {
-    const std::string job = reports.back().job;
+  // Syncs the last of the reports as a chunk before the one at that place. Returns the rest.
+  std::span<const Published> prepend_some(std::span<const Published> reports, std::size_t place) {
+    const std::string job = reports.back().job, group = group_of(job);
+    const WindowId last = reports.back().window;
+    WindowId previous = 0;
     Chunk chunk;
     std::string records;
     do {
@@ -361,15 +395,57 @@ struct ReportStore::Impl {
       encode(reports.back(), record);
       records.insert(0, record);
       chunk = {reports.back().window, records.size()};
+      previous = reports.back().previous;
       reports = reports.first(reports.size() - 1);
     } while (!reports.empty() && chunk.bytes < chunk_bytes);
 
-    write_whole(job, chunk.first, records);
-    const std::scoped_lock lock(mutex);
-    jobs.at(job).chunks.push_front(chunk);
-    jobs.at(job).bytes += chunk.bytes;
-    bytes += chunk.bytes;
+    Blob next;
+    mark_gap(group, chunk, read_chunk(job, place, next).front().link.previous == last ? 0 : last);
+    try {
+      write_whole(chunk_name(group, chunk.first), records);
+    } catch (const Error&) {
+      mark_gap(group, chunk, 0);
+      throw;
+    }
+    std::deque<Chunk>& chunks = jobs.at(job).chunks;
+    {
+      const std::scoped_lock lock(mutex);
+      chunks.insert(chunks.begin() + static_cast<std::ptrdiff_t>(place), chunk);
+      jobs.at(job).bytes += chunk.bytes;
+      bytes += chunk.bytes;
+      if (place > 0) ++edits[job];
+    }
+    if (place > 0 && chunks[place - 1].gap_after == previous) mark_gap(group, chunks[place - 1], 0);
     return reports;
+  }
+
+  // Sets aside what the job's newest chunk has after that window.
+  void supersede_some(const std::string& name, WindowId window) {
+    Job& job = jobs.at(name);
+    const std::string group = group_of(name), file = chunk_name(group, job.chunks.back().first);
+    const std::size_t place = job.chunks.size() - 1;
+    Blob contents, earlier;
+    const std::vector<Record> records = read_chunk(name, place, contents);
+    const auto later = std::ranges::find_if(records, [&](const Record& each) { return each.link.window > window; });
+    const std::uint64_t kept_bytes = later == records.begin() ? 0 : std::prev(later)->end;
+    const WindowId last =
+        kept_bytes == 0 && place > 0 ? read_chunk(name, place - 1, earlier).back().link.window : later->link.previous;
+    mark_gap(group, job.chunks.back(), 0);
+    const FileName moved = file_of(group, later->link.window);
+    write_whole(moved.text(kSupersededFiles), contents.view().substr(kept_bytes));
+    aside[moved.text(kSupersededFiles)] = moved;
+    kept_bytes == 0 ? disk.remove(file) : write_whole(file, contents.view().substr(0, kept_bytes));
+    set_condition(name, place, Condition::sound);
+
+    const std::scoped_lock lock(mutex);
+    const std::uint64_t moved_bytes = std::exchange(job.chunks.back().bytes, kept_bytes) - kept_bytes;
+    job.bytes -= moved_bytes;
+    bytes -= moved_bytes;
+    job.last = last;
+    ++edits[name];
+    if (kept_bytes == 0) job.chunks.pop_back();
+    job.hidden = std::min(job.hidden, job.chunks.size() - 1);
+    if (job.chunks.empty()) jobs.erase(name);
   }
 
   Disk& disk;
@@ -382,7 +458,8 @@ struct ReportStore::Impl {
   std::map<std::string, std::deque<Chunk>> unread;                // by group: those whose last could not be read
   std::uint64_t bytes = 0, syncs = 0;
   WindowId evicted_through = 0;
-  std::vector<FileName> aside;                  // under the first mutex
+  std::map<std::string, std::uint64_t> edits;   // by job
+  std::map<std::string, FileName> aside;        // under the first mutex
   std::unordered_map<std::string, Tail> tails;  // under the second
 };
 
@@ -423,9 +500,15 @@ void ReportStore::prepend(std::span<const Published> reports, WindowId before) {
   while (!reports.empty()) {
     const std::scoped_lock lock(impl_->disk_mutex);
     const auto held = impl_->jobs.find(job);
-    if (held == impl_->jobs.end() || held->second.chunks.front().first != before || surplus().contains(job)) break;
-    reports = impl_->prepend_some(reports);
-    before = held->second.chunks.front().first;
+    if (held == impl_->jobs.end()) break;
+    const std::deque<Chunk>& chunks = held->second.chunks;
+    const std::size_t place = held->second.place_of(before);
+    const bool has_room = place == 0
+                              ? !surplus().contains(job)
+                              : place > held->second.hidden && held->second.end_of(place - 1) < reports.front().window;
+    if (chunks[place].first != before || reports.back().window >= before || !has_room) break;
+    reports = impl_->prepend_some(reports, place);
+    before = chunks[place].first;
   }
 }
 
@@ -444,7 +527,8 @@ std::vector<Published> ReportStore::read(const std::string& job, WindowId from, 
        i < held->second.chunks.size() && found.size() < limit; ++i) {
     Blob contents;
     const std::vector<Record> records = impl_->read_chunk(job, i, contents);
-    if (last && records.front().link.previous != *last) impl_->note_damage(job, i - 1, "some reports are missing");
+    if (last && records.front().link.previous != *last && held->second.chunks[i - 1].gap_after != *last)
+      impl_->note_damage(job, i - 1, "some reports are missing");
     for (const Record& record : records) {
       if (record.link.window >= from && found.size() < limit) found.push_back(unpack<Published>(record.packed));
     }
@@ -462,6 +546,31 @@ std::optional<ReportStore::Range> ReportStore::range(const std::string& job) con
   return impl_->range_of(job, held->second);
 }
 
+std::vector<ReportStore::Range> ReportStore::runs(const std::string& job) const {
+  const std::scoped_lock lock(impl_->mutex);
+  const auto held = impl_->jobs.find(job);
+  if (held == impl_->jobs.end()) return {};
+  const std::deque<Chunk>& chunks = held->second.chunks;
+  Range rest = impl_->range_of(job, held->second);
+  std::vector<Range> found;
+  for (std::size_t i = held->second.hidden; i + 1 < chunks.size(); ++i) {
+    if (chunks[i].gap_after != 0)
+      found.push_back({job, std::exchange(rest.first, chunks[i + 1].first), chunks[i].gap_after, rest.edits});
+  }
+  found.push_back(rest);
+  return found;
+}
+
+void ReportStore::set_aside_after(const std::string& job, WindowId window) {
+  flush({&job, 1});
+  const std::scoped_lock disk_lock(impl_->disk_mutex);
+  while (impl_->jobs.contains(job) && impl_->jobs.at(job).last > window) impl_->supersede_some(job, window);
+}
+
+bool ReportStore::may_have_aged_out(WindowId age) const {
+  return age > std::min(impl_->retention.windows, kEndedAfterWindows);
+}
+
 std::vector<ReportStore::Range> ReportStore::jobs() const {
   const std::scoped_lock lock(impl_->mutex);
   std::vector<Range> ranges;
@@ -475,6 +584,11 @@ ReportStore::Surplus ReportStore::surplus() const {
   return surplus_of(impl_->jobs, impl_->bytes, impl_->retention);
 }
 
+bool ReportStore::would_drop(const std::string& job, WindowId floor) const {
+  const std::scoped_lock lock(impl_->mutex);
+  return impl_->jobs.contains(job) && impl_->jobs.at(job).oldest_chunk_end() < floor;
+}
+
 std::vector<ReportStore::Range> ReportStore::drop(const Surplus& retired) {
   std::vector<Range> gone;
   for (const auto& [name, floor] : retired) {
@@ -483,9 +597,9 @@ std::vector<ReportStore::Range> ReportStore::drop(const Surplus& retired) {
     const auto oldest_end = [&](const Job& job) { return job.chunks.size() > 1 ? job.oldest_chunk_end() : had->last; };
     while (impl_->jobs.contains(name) && oldest_end(impl_->jobs.at(name)) < floor)
       impl_->drop_oldest_chunk(impl_->jobs.find(name));
-    std::erase_if(impl_->aside, [&, group = group_of(name), floor = floor](const FileName& file) {
-      const bool is_retired = file.group == group && static_cast<WindowId>(file.number) < floor;
-      if (is_retired) impl_->disk.remove(file.text(kAsideFiles));
+    std::erase_if(impl_->aside, [&, group = group_of(name), floor = floor](const auto& file) {
+      const bool is_retired = file.second.group == group && static_cast<WindowId>(file.second.number) < floor;
+      if (is_retired) impl_->disk.remove(file.first);
       return is_retired;
     });
     if (!had || impl_->jobs.contains(name)) continue;
@@ -532,9 +646,9 @@ void ReportStore::recover_again(bool set_aside) {
     impl_->recover(group, chunks);
     if (!set_aside || !impl_->unread.contains(group)) continue;
     chunks = impl_->unread.at(group);
-    const FileName name{group, static_cast<std::uint64_t>(chunks.back().first)};
-    impl_->disk.rename(name.text(kReportFiles), name.text(kAsideFiles));
-    impl_->aside.push_back(name);
+    const FileName name = file_of(group, chunks.back().first);
+    impl_->disk.rename(name.text(kReportFiles), name.text(kUnreadableFiles));
+    impl_->aside[name.text(kUnreadableFiles)] = name;
     chunks.pop_back();
     impl_->recover(group, chunks);
   }
@@ -561,7 +675,7 @@ void ReportStore::restore(std::span<const Published> reports) {
       place + 1 < job.chunks.size() ? reports.back().window <= job.end_of(place) : reports.back().window == job.last;
   if (!ends_well || decode(records, group_of(name), reports.front().window).size() != reports.size())
     throw Error("the reports that were fetched do not take the place of the damaged ones");
-  impl_->write_whole(name, reports.front().window, records);
+  impl_->write_whole(chunk_name(group_of(name), reports.front().window), records);
   impl_->set_condition(name, place, Condition::sound);
   const std::scoped_lock lock(impl_->mutex);
   const std::uint64_t before = std::exchange(job.chunks[place].bytes, records.size());

@@ -31,7 +31,8 @@ struct Published {
 
 // A peer's own copy of every job's reports. It keeps to these rules:
 //
-//  1. What it serves of a job has no gap.
+//  1. What it has of a job is one or more *runs*, in each of which every report follows on from the one before. A gap
+//     between two runs stays until `prepend` fills it, or the earlier run is retired.
 //  2. Its limits delete nothing. `surplus` says what is past them, and the peer has that retired before it calls
 //  `drop`.
 //  3. Reading never deletes. A file that is damaged or cannot be read stays in its place, until it proves sound after
@@ -47,6 +48,7 @@ class ReportStore {
   struct Range {
     std::string job;
     WindowId first = 0, last = 0;
+    std::uint64_t edits = 0;  // how often the job's history has changed, other than by growing or aging at its ends
   };
   // The reports of one file that was found damaged, or could not be read.
   struct Damage : Range {
@@ -66,23 +68,32 @@ class ReportStore {
   ~ReportStore();
 
   // Syncs the reports, which are in order within each job. One at or before its job's last is skipped. If one's
-  // `previous` is not its job's last, no peer has those between, and the job's older reports are dropped first.
+  // `previous` is not its job's last, it begins a new run.
   // One thread at a time for any one job, as for the next two. Throws Error, and may be called again.
   void append(std::span<const Published> reports);
   // Takes the report if it follows on from its job's last. It is served at once, but is only in memory until the job's
   // next `flush` or `append`. Each job has files of its own, and a disk cannot sync thousands every second.
   bool defer(Published& report);
   void flush(std::span<const std::string> jobs);
-  // Syncs reports of one job that follow each other and lead up to its first, which is of window `before`. It goes
-  // newest first, and stops once the job begins elsewhere or has a surplus. Throws Error.
+  // Syncs reports of one job that follow each other, and lie between its run that begins at `before` and any earlier
+  // one. It goes newest first, and stops if they do not fit there, or if they are the oldest of a job that has a
+  // surplus. Throws Error.
   void prepend(std::span<const Published> reports, WindowId before);
   // Up to `limit` reports, from the first at or after `from`. On meeting damage it notes that, and throws Error.
   std::vector<Published> read(const std::string& job, WindowId from, std::size_t limit);
   std::optional<Range> range(const std::string& job) const;
-  std::vector<Range> jobs() const;  // by name
+  std::vector<Range> runs(const std::string& job) const;  // oldest first
+  std::vector<Range> jobs() const;                        // by name
+  // Moves the job's reports after that window to files that are never read, and that stay until their windows are
+  // retired. Throws Error, and may be called again.
+  void set_aside_after(const std::string& job, WindowId window);
 
   // It never includes the newest report.
   Surplus surplus() const;
+  // Whether its limits could have had a job's last report deleted, once that is so far behind the newest.
+  bool may_have_aged_out(WindowId age) const;
+  // Whether the job's oldest file lies wholly before that window.
+  bool would_drop(const std::string& job, WindowId floor) const;
   // Deletes the files that lie wholly before those windows. Returns the jobs of which nothing is left. Throws Error.
   std::vector<Range> drop(const Surplus& retired);
   // Deletes one file of a job that other peers keep now. Throws Error.

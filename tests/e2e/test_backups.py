@@ -46,10 +46,8 @@ def test_peers_that_were_copied_after_the_members_keep_their_events(tmp_path: Pa
             peer.restart()
         for peer in others:
             wait_for(lambda: b"it has lost writes" in peer.get("/readyz").body, "the refusal")
-            peer.kill()
-            for name in ("reports", "incidents/summaries"):
-                shutil.rmtree(peer.directory / name)
-            peer.restart()
+        give_up = ("admin", "give-up", others[0].address, "--cluster", members[0].url)
+        wait_for(lambda: cluster.run(*give_up).returncode == 0, "the order to be taken")
         wait_healthy()
         assert export() == events
         for peer in cluster.peers:

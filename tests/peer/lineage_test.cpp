@@ -18,7 +18,8 @@ class LineageTest : public testing::Test {
   LineageTest() { store_.append(std::vector{report(10, 0, "", "a"), report(11, 10, "a", "b")}); }
 
   std::optional<WindowId> contradicted(const std::vector<store::Published>& reports, WindowId expired = 0) {
-    return lineage_.contradicted(reports, expired);
+    const auto held = lineage_.contradicted(reports, expired);
+    return held ? std::optional(held->window) : std::nullopt;
   }
 
  private:

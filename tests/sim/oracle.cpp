@@ -92,6 +92,7 @@ void Oracle::observe_record(Job& job, const ledger::Write& write) {
 void Oracle::observe_report(const store::Published& published) {
   Job& job = jobs_[published.job];
   const WindowId window = published.window, last = last_of(job.reports);
+  if (window == last && pack(published) == pack(job.reports.at(last).published)) return;  // in place of its digest
   require(window > last && published.previous == last, published.job, window,
           "promise 2: a report was published again, or out of order");
   const Report& report =

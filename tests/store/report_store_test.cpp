@@ -15,6 +15,12 @@ class Reports : public testing::Test {
     const auto held = store->range(job).value_or(ReportStore::Range{});
     return {held.first, held.last};
   }
+  std::string runs(const std::string& job) {
+    std::string text;
+    for (const ReportStore::Range& run : store->runs(job))
+      text += std::to_string(run.first) + "-" + std::to_string(run.last) + " ";
+    return text;
+  }
   // As a peer does, once the ledger has retired the surplus.
   std::vector<ReportStore::Range> keep(std::span<const Published> added) {
     store->append(added);
@@ -159,7 +165,7 @@ TEST_F(Reports, NoticesAtOnceAChunkThatABackupHasShortened) {
   expect_whole("job");
 }
 
-TEST_F(Reports, SkipsRepeatsAllowsHolesAndDropsWhatAGapCutsOff) {
+TEST_F(Reports, SkipsRepeatsAllowsHolesAndKeepsWhatLiesBeforeAGap) {
   store->append(reports("job", 1, 50));
   store->append(reports("job", 40, 60));
   expect_whole("job");
@@ -170,7 +176,49 @@ TEST_F(Reports, SkipsRepeatsAllowsHolesAndDropsWhatAGapCutsOff) {
   EXPECT_EQ(store->read("job", 61, 5).at(0).window, 200);
   store->append(reports("job", 300, 301));
   reopen();
-  EXPECT_EQ(range("job"), std::pair(300L, 301L));
+  EXPECT_EQ(runs("job"), "1-200 300-301 ");
+  EXPECT_EQ(store->read("job", 0, 100).size(), 63);
+  EXPECT_FALSE(store->mending());
+}
+
+TEST_F(Reports, AGapIsFilledInAnyOrderThroughPowerCuts) {
+  for (int steps = 1; steps < 40; ++steps) {
+    store->append(reports("job", 1, 10));
+    for (const bool crashes : {true, false}) {
+      if (crashes) disk.crash_after(steps, nullptr);
+      try {
+        store->append(reports("job", 30, 40));
+        store->prepend(reports("job", 15, 20), 30);
+        store->prepend(reports("job", 21, 29), 30);
+        store->prepend(reports("job", 11, 14), 15);
+      } catch (const sim::Crash&) {
+      }
+      disk.revive();
+      disk.cut_power();
+      reopen();
+      ASSERT_NO_THROW(store->read("job", 0, 100)) << steps;
+    }
+    ASSERT_EQ(range("job"), std::pair(1L, 40L));
+    expect_whole("job");
+    store->drop({{"job", 41}});
+    ASSERT_THAT(disk.list(), testing::IsEmpty());
+  }
+}
+
+TEST_F(Reports, ThatAreSetAsideStayOnTheDiskAndMakeWayForOthers) {
+  for (const WindowId kept : {0, 1, 20, 50, 70}) {
+    store->append(reports("job", 1, 50));
+    store->append(reports("job", 60, 100));
+    const std::uint64_t bytes = disk.used_bytes();
+    store->set_aside_after("job", kept);
+    EXPECT_EQ(range("job").second, kept);
+    EXPECT_EQ(disk.used_bytes(), bytes);
+    store->append(reports("job", kept + 1, 100));
+    reopen();
+    EXPECT_EQ(runs("job"), kept < 60 ? "1-100 " : "1-50 60-100 ");
+    store->drop({{"job", 101}});
+    EXPECT_THAT(disk.list(), testing::IsEmpty());
+  }
 }
 
 TEST_F(Reports, GivesUpTheOldestByAgeAndByBytes) {

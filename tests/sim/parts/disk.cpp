@@ -54,7 +54,11 @@ class Disk::Handle final : public store::File {
   std::uint64_t size() const override { return inode_->cached.size(); }
 
   Blob read(std::uint64_t offset, std::size_t size) const override {
-    if (disk_.unreadable) throw Error("the simulated disk failed a read");
+    const auto is_this = [&](const std::string& name) {
+      return disk_.files_.contains(name) && disk_.files_.at(name) == inode_;
+    };
+    if (disk_.unreadable || std::ranges::any_of(disk_.unreadable_files, is_this))
+      throw Error("the simulated disk failed a read");
     const auto part = [&](const std::string& all) { return Blob(all.substr(std::min(offset, all.size()), size)); };
     if (!direct_ || !inode_->cache_lies) return part(inode_->cached);
     std::string on_disk = inode_->durable;

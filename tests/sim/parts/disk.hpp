@@ -43,6 +43,7 @@ class Disk final : public store::Disk {
 
   std::uint64_t capacity_bytes = kRoomy;
   bool unreadable = false;
+  std::vector<std::string> unreadable_files;
   bool over_quota = false;  // no write fits, though there are free bytes
   // So many syncs fail. As on Linux, what they lose stays in the cache, and the next sync succeeds without it.
   int failing_syncs = 0;

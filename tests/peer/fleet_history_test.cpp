@@ -1,0 +1,152 @@
+// A fleet's reports outlast give-ups, restores and a job's long rest.
+#include "peer/fleet_fixture.hpp"
+
+namespace holdup::peer {
+namespace {
+
+class FleetHistory : public Fleet {
+ protected:
+  void restart_all() {
+    for (auto& [address, peer] : peers) peer.kill();
+    for (auto& [address, peer] : peers) peer.start();
+  }
+  void give_up(const wire::Address& about) {
+    const auto is_able = [](const auto& peer) {
+      return peer.second.status() && peer.second.status()->why_not_ready.find("ledger") == std::string::npos;
+    };
+    std::ranges::find_if(peers, is_able)->second.order(Order::give_up, about);
+    stage.world.run_for(kSecond);
+  }
+  // Its worker ends some windows before it says goodbye, so nothing shows that its last report is the last.
+  WindowId end_and_age_out(const std::string& job) {
+    for (auto& [address, peer] : peers) peer.settings.reports.windows = 15;
+    restart_all();
+    EXPECT_TRUE(within(30, [&] { return is_on_time() && healthy(); }));
+    sources.at(job).end(0);
+    stage.world.run_for(3 * kSecond);
+    sources.at(job).finish();
+    stage.world.run_for(30 * kSecond);
+    sources.erase(job);
+    for (const auto& [address, peer] : peers) EXPECT_FALSE(peer.boot()->reports.range(job)) << address;
+    return oracle.reports(job).rbegin()->first;
+  }
+  // As an earlier release left it.
+  void leave_only_the_digest(const std::string& job) {
+    const store::Published& last = oracle.reports(job).rbegin()->second.published;
+    const cluster::Receipt receipt{{job, last.window, last.previous}, hash(pack(last))};
+    const ledger::Transaction change{{}, {{cluster::keys::report(job, last.window), pack(receipt)}}};
+    const auto commit = [&]() -> wire::Task<> { co_await peers.at("a").boot()->ledger.commit(change); };
+    wire::Scope scope;
+    scope.spawn(commit());
+    stage.world.run_for(kSecond / 10);
+  }
+  void run_again(const std::string& job) {
+    const client::Courier::Options options{job, "2", 1, {"a", "b", "c", "d", "e"}};
+    sources.try_emplace(job, stage, oracle.history(job), job, options, std::vector<WorkerId>{0}, 0);
+  }
+  void lose(const wire::Address& address) {
+    peers.at(address).kill();
+    peers.at(address).retired = true;
+  }
+  bool the_rest_are_ready() {
+    return std::ranges::all_of(peers, [](const auto& peer) { return peer.second.retired || peer.second.ready(); });
+  }
+  // All of job0's keepers go down before they have filed its last report, and are given up. Returns its window.
+  WindowId give_up_keepers(const std::function<void(sim::Machine&)>& meanwhile) {
+    for (const char* address : {"f", "g"}) add_peer(address);
+    EXPECT_TRUE(within(30, [&] { return oracle.keeping().names("f") && oracle.keeping().names("g") && healthy(); }));
+    const WindowId unfiled = await_report("job0");
+    const std::vector<wire::Address> away = keepers("job0");
+    for (auto& [address, peer] : peers) {
+      peer.kill();
+      if (std::ranges::count(away, address) == 0) peer.start();
+    }
+    stage.world.run_for(5 * kSecond);
+    for (const wire::Address& address : away) give_up(address);
+    EXPECT_TRUE(within(30, [&] { return is_on_time(); }));
+    stage.world.run_for(10 * kSecond);
+    for (const wire::Address& address : away) {
+      meanwhile(peers.at(address));
+      peers.at(address).start();
+    }
+    EXPECT_TRUE(within(60, [&] { return keepers("job0") == away && healthy(); }));
+    return unfiled;
+  }
+};
+
+TEST_F(FleetHistory, KeepersThatWereGivenUpBringBackEveryReport) {
+  give_up_keepers([](sim::Machine&) {});
+  for (const wire::Address& address : keepers("job0")) {
+    const auto held = peers.at(address).boot()->reports.read("job0", 0, SIZE_MAX);
+    const sim::Reports& published = oracle.reports("job0");
+    EXPECT_EQ(std::ssize(held), std::distance(published.begin(), published.upper_bound(held.back().window)));
+  }
+}
+
+TEST_F(FleetHistory, AReportThatIsLostCostsNoneBeforeIt) {
+  const WindowId lost = give_up_keepers([](sim::Machine& peer) {
+    for (const std::string& file : peer.disk.list()) {
+      if (file.starts_with("proposals-")) peer.disk.remove(file);
+    }
+  });
+  sim::Machine& replaced = peers.at(keepers("job0").front());
+  replaced.kill();
+  replaced.disk.restore({});
+  replaced.start();
+  ASSERT_TRUE(within(60, [&] { return healthy(); }));
+  for (const wire::Address& address : keepers("job0")) {
+    store::ReportStore& held = peers.at(address).boot()->reports;
+    EXPECT_EQ(held.range("job0")->first, oracle.reports("job0").begin()->first);
+    EXPECT_EQ(held.read("job0", lost - 1, 1).at(0).window, lost - 1);
+  }
+}
+
+TEST_F(FleetHistory, AJobGoesOnFromItsLastReportAfterAllHaveAgedOut) {
+  const WindowId last = end_and_age_out("job0");
+  restart_all();
+  run_again("job0");
+  ASSERT_TRUE(within(30, [&] { return is_on_time(); }));
+  EXPECT_THAT(oracle.reports("job0").upper_bound(last)->second.published.report(),
+              testing::Not(testing::HasSubstr(R"("previous":"")")));
+}
+
+TEST_F(FleetHistory, AJobThatHasAgedOutKeepsNoPeerUnreadyBesideADeadOne) {
+  end_and_age_out("job0");
+  lose(keepers("job0").front());
+  stage.world.run_for(15 * kSecond);
+  restart_all();
+  EXPECT_TRUE(within(20, [&] { return the_rest_are_ready(); }));
+}
+
+TEST_F(FleetHistory, ADigestWhoseBodyHasAgedOutStopsNothingBesideADeadPeer) {
+  end_and_age_out("job0");
+  lose(keepers("job0").front());
+  stage.world.run_for(15 * kSecond);
+  restart_all();
+  stage.world.run_for(10 * kSecond);  // the old logs of proposals go
+  leave_only_the_digest("job0");
+  restart_all();
+  EXPECT_TRUE(within(20, [&] { return the_rest_are_ready(); }));
+  ASSERT_FALSE(last_receipt("job0").has_body());
+  run_again("job0");
+  EXPECT_TRUE(within(10, [&] { return is_on_time(); }));
+}
+
+TEST_F(FleetHistory, AnUnreadableLogOfProposalsStopsNothing) {
+  end_and_age_out("job0");
+  restart_all();
+  stage.world.run_for(10 * kSecond);
+  leave_only_the_digest("job0");
+  sim::Disk& disk = peers.at(keepers("job0").front()).disk;
+  const std::string log = "proposals-v1-log-000000001000";
+  disk.open(log)->write(0, std::array{std::string_view("anything")});
+  disk.unreadable_files = {log};
+  restart_all();
+  EXPECT_TRUE(within(20, [&] { return the_rest_are_ready(); }));
+  run_again("job0");
+  EXPECT_TRUE(within(10, [&] { return is_on_time(); }));
+  EXPECT_THAT(disk.list(), testing::Contains(log));
+}
+
+}  // namespace
+}  // namespace holdup::peer
