@@ -71,6 +71,13 @@ def test_phases_count_tokens_and_a_step_sums_its_passes(events: list[Json]) -> N
     assert "checkpoint 0" in told and any(event.get("for") == "data loader workers" for event in own)
 
 
+def test_a_compiled_step_is_an_output_like_any_other(shared_cluster: Cluster) -> None:
+    arguments = [*on_loopback(1), *ADAPTER, ROOT / "tests/data/torch/compiled_steps.py"]
+    Torchrun(arguments, recording("compiled", shared_cluster.address)).finish()
+    events = all_events(shared_cluster, "compiled", 1)
+    assert [event.get("records") for event in events if event["ev"] == "output"] == [5] * 12
+
+
 @pytest.mark.parametrize("trouble", ["hung cluster", "no cluster", "no library"])
 def test_the_job_goes_on(cluster: Cluster, trouble: str) -> None:
     environment = recording("job", f"127.0.0.1:{free_ports(1)}" if trouble == "no cluster" else cluster.address)

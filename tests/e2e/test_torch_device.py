@@ -84,7 +84,7 @@ def test_only_a_wait_in_which_the_device_blocks_is_recorded_and_that_before_it_e
 def test_an_amd_device_is_timed_by_the_host(device: Device, hip: str | None) -> None:
     sys.modules["torch"].version.hip = hip
     rank = SimpleNamespace(clock=(host := mock.Mock()))
-    importlib.import_module("holdup.torch._device").follow(rank, mock.Mock())
+    importlib.import_module("holdup.torch._device").follow(rank, mock.Mock(type="cuda"))
     assert (rank.clock is host) == bool(hip)
 
 

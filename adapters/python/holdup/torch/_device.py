@@ -89,10 +89,10 @@ class DeviceClock(HostClock):
 
 
 def follow(rank: Rank, device: Any) -> None:
-    """A model is about to run on this CUDA device. The rank's timeline is that of the first such device."""
-    if torch.version.hip:  # AMD's devices are called CUDA too, but have no such driver
+    """A model is about to run on this device. The rank's timeline is that of the first CUDA device."""
+    if device.type != "cuda" or torch.version.hip:  # AMD's devices are called CUDA too, but have no such driver
         return
-    if torch.cuda.is_current_stream_capturing():
+    if not torch.cuda.is_initialized() or torch.cuda.is_current_stream_capturing():
         return
     if isinstance(rank.clock, DeviceClock):
         if device.index == rank.clock.stream.device_index:

@@ -1,7 +1,14 @@
-"""Divides a rank's time into the phases of training, and counts their records."""
+"""Divides a rank's time into the phases of training, and counts their records.
+
+Compiled code and CUDA graphs run no hooks. A compiled forward pass is known by its backward pass, and a compiled step
+by the change to the weights. A CUDA graph repeats what was seen as it was captured.
+"""
 
 from __future__ import annotations
 
+import sys
+import weakref
+from dataclasses import dataclass, field
 from typing import Any
 
 import torch
@@ -11,11 +18,22 @@ from torch.utils.data import dataloader
 from holdup.torch import _device
 from holdup.torch._imports import after_import
 from holdup.torch._rank import Rank
-from holdup.torch._records import count_records, elements_of
+from holdup.torch._records import count_records, elements_of, is_tensor
 from holdup.torch._timeline import OTHER, Timeline
+from holdup.torch._updates import Updates
 
 LOADER, FORWARD, EVALUATION, BACKWARD = "data loader", "forward", "evaluation", "backward"
 _OF_THE_MODEL = (FORWARD, EVALUATION, BACKWARD, "optimizer")
+
+
+@dataclass
+class _Graph:
+    """What a CUDA graph does at each replay."""
+
+    device: Any
+    steps: list[int] = field(default_factory=list)  # their records
+    records: int = 0  # of the passes after those
+    has_trained: bool = False  # likewise
 
 
 class Phases:
@@ -25,13 +43,20 @@ class Phases:
         self._model = 0  # the id of the module that began the phase
         self._batch = 0  # the records of the last forward pass
         self._step = 0  # and of all since the last output
+        self._saw_forward = self._has_trained = False  # since the last output; the latter by a backward pass
         self._stage = _Stage()
+        self._updates = Updates(rank)
+        self._capturing: _Graph | None = None
+        self._graphs: weakref.WeakKeyDictionary[Any, _Graph] = weakref.WeakKeyDictionary()
 
         rank.watch(dataloader._BaseDataLoaderIter, "__next__", self._before_batch, self._leave, is_phase=True)
         rank.watch_modules(self._before_module, self._after_module)
         rank.watch(torch.autograd, "_engine_run_backward", self._before_backward, self._after_backward)
         register_optimizer_step_pre_hook(rank.callback(lambda *_: self._begin("optimizer")))
-        register_optimizer_step_post_hook(rank.callback(self._finish_step))
+        register_optimizer_step_post_hook(rank.callback(self._after_step))
+        rank.watch(torch.cuda.CUDAGraph, "capture_begin", self._begin_capture)
+        rank.watch(torch.cuda.CUDAGraph, "capture_end", self._end_capture)
+        rank.watch(torch.cuda.CUDAGraph, "replay", self._before_replay, self._after_replay, is_phase=True)
         for name in ("_save", "_legacy_save"):  # TorchScript knows `save` itself by identity
             self._watch_saving(torch.serialization, name)
         watch_saver = rank.guard.hook(lambda saver: self._watch_saving(saver, "_save_state_dict"))
@@ -54,6 +79,7 @@ class Phases:
         self._begin(OTHER)
 
     def _before_batch(self, batches: Any) -> bool:
+        self._notice_step()
         if not getattr(batches, "_num_workers", 0):
             return self._enter(LOADER)
         self._rank.is_in_phase = True
@@ -68,12 +94,14 @@ class Phases:
             return True
         if (weight := _first_weight(module)) is None:
             return True
-        if weight.is_cuda and torch.cuda.is_initialized():
+        self._notice_step()
+        if phase == FORWARD or not self._saw_forward:  # a teacher may run in a stream beside the student's
             _device.follow(self._rank, weight.device)
         records = count_records((arguments, keywords))
         if phase == FORWARD:
             self._batch = records
             self._step += records
+            self._saw_forward = True
         self._model = id(module)
         self._begin(phase, records)
         return True
@@ -81,9 +109,17 @@ class Phases:
     def _after_module(self, *_: object) -> None:
         self._rank.is_in_phase = False
 
-    def _before_backward(self, *_: Any, **__: Any) -> tuple[bool, str] | None:
+    def _before_backward(
+        self, roots: Any, *_: Any, accumulate_grad: bool = False, **__: Any
+    ) -> tuple[bool, str] | None:
         if self._rank.is_in_backward:
             return None
+        self._notice_step()
+        for root in filter(is_tensor, roots[:1]):
+            _device.follow(self._rank, root.device)
+        if accumulate_grad and not self._saw_forward and _has_compiled():  # the compiler traces with `grad`
+            self._step += self._batch
+        self._has_trained = True
         outer = self._rank.is_in_phase, self._phase if self._rank.is_in_phase else OTHER
         self._rank.is_in_phase = self._rank.is_in_backward = True
         self._begin(BACKWARD, self._batch)
@@ -94,14 +130,55 @@ class Phases:
         self._rank.is_in_phase, phase = outer
         self._begin(phase)
 
-    def _finish_step(self, optimizer: Any, *_: object) -> None:
+    def _after_step(self, optimizer: Any, *_: object) -> None:
         """Several optimizers that follow one pass make one step."""
-        if self._batch and not self._step:
+        self._updates.take()
+        if self._batch and not self._step and not (self._capturing and not self._capturing.steps):
             self._begin(OTHER)
             return
-        self._rank.record(Timeline.finish_step, self._step)
-        self._phase, self._step = OTHER, 0
+        self._finish_step()
         self._stage.note_step(optimizer, self._rank.messages)
+
+    def _notice_step(self) -> None:
+        if _has_compiled() and self._updates.take() and self._has_trained:
+            self._finish_step()
+
+    def _finish_step(self) -> None:
+        if self._capturing:
+            self._capturing.steps.append(self._step)
+        else:
+            self._rank.record(Timeline.finish_step, self._step)
+        self._phase, self._step = OTHER, 0
+        self._saw_forward = self._has_trained = False
+
+    def _begin_capture(self, *_: object, **__: object) -> None:
+        if not self._rank.is_in_phase:  # else the graph is a part of that phase
+            self._notice_step()
+            self._capturing = _Graph(torch.device("cuda", torch.cuda.current_device()))
+            self._phase, self._step, self._has_trained = OTHER, 0, False
+
+    def _end_capture(self, graph: Any) -> None:
+        if captured := self._capturing:
+            self._notice_step()
+            captured.records, captured.has_trained = self._step, self._has_trained
+            self._capturing, self._step, self._has_trained = None, 0, False
+            if captured.steps or captured.has_trained:
+                self._graphs[graph] = captured
+
+    def _before_replay(self, graph: Any) -> _Graph | None:
+        if captured := self._graphs.get(graph):
+            self._notice_step()
+            _device.follow(self._rank, captured.device)
+            self._begin("CUDA graph", sum(captured.steps) + captured.records)
+        return captured
+
+    def _after_replay(self, captured: _Graph, _: object) -> None:
+        for records in captured.steps:
+            self._step += records
+            self._finish_step()
+        self._step += captured.records
+        self._has_trained |= captured.has_trained
+        self._begin(OTHER)
 
 
 class _Stage:
@@ -118,6 +195,10 @@ class _Stage:
             weights = sum(elements_of(weight) for group in optimizer.param_groups for weight in group["params"])
             self.label = f" ({weights:,} weights)"
         self._messages = [self._messages[1], messages]
+
+
+def _has_compiled() -> bool:
+    return bool(getattr(sys.modules.get("torch._dynamo.convert_frame"), "FRAME_COUNTER", 0))
 
 
 def _first_weight(module: Any) -> Any:
