@@ -34,7 +34,8 @@ With `clone`, `memfd_create`, `pidfd_open` or `process_vm_readv` refused by a se
 Of 160 jobs that were stopped at all moments of a window, every one was `terminated`, and no window listed its worker as crashed.
 
 I first started no witness once 16 ended ones were uncollected. A first process that collects orphans only now and then has that many after any large stop, and so
-80 of those 160 jobs had none. The bound is now 256.
+80 of those 160 jobs had none. The bound is now 256. I also forgot that the MPI recorder has its own copy of the library, and so had no witness
+(`test_a_rank_that_is_stopped_has_not_crashed`). It is now a program too.
 
 ## Cost
 

@@ -8,17 +8,27 @@ using namespace holdup::mpi;
 
 namespace {
 
+// A loop that takes so many requests as they come would look each up at every turn. It waits for anything instead.
+constexpr int kMostLookedUp = 64;
+enum class Needs : std::uint8_t { any, all };
+
 // The requests of one call. Unless it is `watched`, the call must go straight to MPI.
 class Completion {
  public:
   // `wanted` has room for `statuses`, or is null.
-  Completion(Site site, int count, const MPI_Request* handles, MPI_Status* wanted, int statuses)
+  Completion(Site site, int count, const MPI_Request* handles, MPI_Status* wanted, int statuses,
+             Needs needs = Needs::any)
       : site_(site), statuses_(wanted) {
     if (handles == nullptr || count <= 0) return;
     watched = record([&](Rank& rank) {
-      entries_.reserve(count);
-      for (MPI_Request handle : std::span(handles, count)) {
-        entries_.push_back({handle, handle == MPI_REQUEST_NULL ? nullptr : rank.find(handle)});
+      if (needs == Needs::any && count > kMostLookedUp) {
+        deferred_.assign(handles, handles + count);
+        kept_before_ = rank.kept();
+      } else {
+        entries_.reserve(count);
+        for (MPI_Request handle : std::span(handles, count)) {
+          entries_.push_back({handle, handle == MPI_REQUEST_NULL ? nullptr : rank.find(handle)});
+        }
       }
       if (wanted != nullptr) return;
       own_statuses_.resize(statuses);
@@ -82,15 +92,22 @@ class Completion {
 
   // The requests at `indices` are complete, and their statuses are in the same order.
   void some_done(int code, const int* count, const int* indices) {
-    finish([&](auto& done) {
+    finish([&](const Rank& rank, auto& done) {
       for (int i = 0; !is_refusal(code) && i < *count; ++i) {
-        if (indices[i] >= 0 && indices[i] < std::ssize(entries_)) done.push_back(completed(indices[i], i));
+        if (indices[i] < 0) continue;
+        if (indices[i] < std::ssize(deferred_)) {
+          MPI_Request handle = deferred_[indices[i]];
+          entries_.push_back({handle, rank.find_older(handle, kept_before_)});
+          done.push_back(completed(static_cast<int>(entries_.size()) - 1, i));
+        } else if (indices[i] < std::ssize(entries_)) {
+          done.push_back(completed(indices[i], i));
+        }
       }
     });
   }
 
   void all_done(int code) {
-    finish([&](auto& done) {
+    finish([&](const Rank& /*rank*/, auto& done) {
       for (int i = 0; i < std::ssize(entries_); ++i) {
         if (code != MPI_SUCCESS && (code != MPI_ERR_IN_STATUS || is_pending(i))) continue;
         done.push_back(completed(i, i));
@@ -113,6 +130,7 @@ class Completion {
 
   template <class Call, class Await>
   int wait(Call call, Await await) {
+    is_wait_ = true;
     record([&](Rank& rank) {
       rank.watch.begin(entered_, site_);
       await(rank.watch);
@@ -147,12 +165,12 @@ class Completion {
   void finish(List list) {
     record([&](Rank& rank) {
       std::pmr::vector<Completed> done(&memory_);
-      list(done);
+      list(rank, done);
       std::erase_if(done, [](const Completed& one) {
         return one.handle == MPI_REQUEST_NULL || (one.request != nullptr && !one.request->active);
       });
-      // A loop may test a request that is long done beside one that it still waits for.
-      if (done.empty() && rank.activity.polling()) return;
+      // A loop may test a request that is long done, between pieces of work or beside one that it still waits for.
+      if (done.empty() && (!is_wait_ || rank.activity.polling())) return;
       rank.activity.stop_polling(entered_);
       rank.complete(now(), site_, done);
     });
@@ -161,6 +179,9 @@ class Completion {
   Site site_;
   Nanos entered_ = now();
   MPI_Status* statuses_;
+  bool is_wait_ = false;
+  std::vector<MPI_Request> deferred_;  // if there are any, `entries_` has only those that have completed
+  std::uint64_t kept_before_ = 0;
   int last_ = -1;  // the request that came last
   alignas(std::max_align_t) std::byte stack_[2048];
   std::pmr::monotonic_buffer_resource memory_{stack_, sizeof stack_, std::pmr::new_delete_resource()};
@@ -181,7 +202,7 @@ int MPI_Wait(MPI_Request* request, MPI_Status* status) {
 }
 
 int MPI_Waitall(int count, MPI_Request requests[], MPI_Status statuses[]) {
-  Completion call(HOLDUP_CALL_SITE, count, requests, statuses, count);
+  Completion call(HOLDUP_CALL_SITE, count, requests, statuses, count, Needs::all);
   if (!call.watched) return PMPI_Waitall(count, requests, statuses);
   const int code = call.wait_for_all([&] { return PMPI_Waitall(count, requests, call.statuses()); });
   call.all_done(code);
@@ -215,7 +236,7 @@ int MPI_Test(MPI_Request* request, int* flag, MPI_Status* status) {
 }
 
 int MPI_Testall(int count, MPI_Request requests[], int* flag, MPI_Status statuses[]) {
-  Completion call(HOLDUP_CALL_SITE, count, requests, statuses, count);
+  Completion call(HOLDUP_CALL_SITE, count, requests, statuses, count, Needs::all);
   if (!call.watched || flag == nullptr) return PMPI_Testall(count, requests, flag, statuses);
   const int code = PMPI_Testall(count, requests, flag, call.statuses());
   *flag != 0 ? call.all_done(code) : call.poll_failed(call.first_incomplete());

@@ -63,6 +63,11 @@ std::shared_ptr<Request> Rank::find(MPI_Request handle) const {
   return found == requests_.end() ? nullptr : found->second;
 }
 
+std::shared_ptr<Request> Rank::find_older(MPI_Request handle, std::uint64_t kept) const {
+  const std::shared_ptr<Request> found = find(handle);
+  return found && found->serial < kept ? found : nullptr;
+}
+
 // The handle may be known already: Open MPI has one for all sends that finished at once, another thread may not have
 // recorded its completion yet, or code that this library does not see completed it.
 Request& Rank::keep(MPI_Request handle, Request request) {
@@ -70,6 +75,7 @@ Request& Rank::keep(MPI_Request handle, Request request) {
   if (kept && kept->posting) kept->posting->handle = MPI_REQUEST_NULL;
   if (kept.use_count() == 1 && kept->active && kept->posting) kept->communicator->receive(*kept->posting);
   kept = std::make_shared<Request>(std::move(request));
+  kept->serial = kept_++;
   return *kept;
 }
 

@@ -20,8 +20,9 @@ struct Request {
 
   Kind kind = Kind::send;
   std::shared_ptr<Communicator> communicator;
-  int peer = 0, tag = 0;    // as the program gave them
-  std::uint64_t round = 0;  // of a collective
+  int peer = 0, tag = 0;     // as the program gave them
+  std::uint64_t round = 0;   // of a collective
+  std::uint64_t serial = 0;  // how many were kept before it
   bool persistent = false, active = false;
   bool lacked = false;  // by the last MPI_Testall
   bool large = false;   // its buffer takes more than kAlwaysEagerBytes
@@ -54,6 +55,9 @@ class Rank {
 
   // MPI may give a completed request's handle to another thread at once, so look it up before the call.
   std::shared_ptr<Request> find(MPI_Request handle) const;
+  // Afterwards, given what `kept` was before. It is null if the handle has been given to another.
+  std::shared_ptr<Request> find_older(MPI_Request handle, std::uint64_t kept) const;
+  std::uint64_t kept() const { return kept_; }
   Request& keep(MPI_Request handle, Request request);
   void start(Nanos time, Request& request, MPI_Request handle);
   // Takes the messages, ends the wait and begins a run. If the rank waited, the first request is what it waited for.
@@ -73,6 +77,7 @@ class Rank {
   void end_wait(Nanos time, Site site, const Completed& waker);
 
   int largest_tag_ = 0;
+  std::uint64_t kept_ = 0;
   std::unordered_map<MPI_Comm, std::shared_ptr<Communicator>> communicators_;
   std::unordered_map<MPI_Request, std::shared_ptr<Request>> requests_;
   std::unordered_set<MPI_Request> expected_, fetched_;

@@ -10,8 +10,10 @@
 #include <sys/resource.h>
 #include <sys/wait.h>
 
+#include <bit>
 #include <climits>
 #include <cstdlib>
+#include <filesystem>
 #include <fstream>
 
 #include "base/descriptor.hpp"
@@ -27,8 +29,28 @@ namespace {
 constexpr int kMostUncollected = 256;  // some collect them only now and then, so a few say nothing
 constexpr std::size_t kGoBetweenStackBytes = 65536;
 
-std::array<char, PATH_MAX> witness_program;
+std::array<char, PATH_MAX> witness_program, witness_library_path;
 const char* dynamic_loader = nullptr;
+
+const link_map* loaded_library(const char* name) {
+  void* const library = dlopen(name, RTLD_LAZY | RTLD_NOLOAD);
+  link_map* map = nullptr;
+  return library != nullptr && dlinfo(library, RTLD_DI_LINKMAP, &map) == 0 ? map : nullptr;
+}
+
+// The job may have found those that the library needs by a search path of its own.
+std::string directories_of_needs(const link_map& library) {
+  const char* names = nullptr;
+  for (const auto* entry = library.l_ld; entry->d_tag != DT_NULL; ++entry) {
+    if (entry->d_tag == DT_STRTAB) names = std::bit_cast<const char*>(entry->d_un.d_ptr);
+  }
+  std::string directories;
+  for (const auto* entry = library.l_ld; entry->d_tag != DT_NULL; ++entry) {
+    const link_map* const needed = entry->d_tag == DT_NEEDED ? loaded_library(names + entry->d_un.d_val) : nullptr;
+    if (needed != nullptr) directories += std::filesystem::path(needed->l_name).parent_path().string() + ':';
+  }
+  return directories;
+}
 
 // The witness would become such a process's child, which its `wait` would see.
 bool adopts_orphans() {
@@ -64,6 +86,7 @@ Descriptor for_witness(int opened) {
 class WitnessLaunch {
  public:
   WitnessLaunch(const Descriptor& box, const Descriptor& stat) {
+    library_path_ += witness_library_path.data();
     if (const char* path = secure_getenv("LD_LIBRARY_PATH")) library_path_ += path;
     posix_spawn_file_actions_init(&actions_);
     posix_spawn_file_actions_adddup2(&actions_, box.number(), kBoxDescriptor);
@@ -101,10 +124,9 @@ class WitnessLaunch {
 }  // namespace
 
 void set_witness_program(const char* path) {
-  void* const loader = dlopen(LD_SO, RTLD_LAZY | RTLD_NOLOAD);
-  link_map* map = nullptr;
-  if (loader == nullptr || dlinfo(loader, RTLD_DI_LINKMAP, &map) != 0) return;
-  if (realpath(path, witness_program.data()) != nullptr) dynamic_loader = map->l_name;
+  const link_map *const loader = loaded_library(LD_SO), *const self = loaded_library(path);
+  if (self != nullptr) directories_of_needs(*self).copy(witness_library_path.data(), PATH_MAX - 1);
+  if (loader != nullptr && realpath(path, witness_program.data()) != nullptr) dynamic_loader = loader->l_name;
 }
 
 Witness::~Witness() {

@@ -16,7 +16,7 @@ namespace holdup::client {
 
 struct WillBox;
 
-// libholdup.so, which is also the witness's program. It names itself as it is loaded.
+// The library, which is also the witness's program. It names itself as it is loaded.
 void set_witness_program(const char* path);
 
 class Witness {

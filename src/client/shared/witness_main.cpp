@@ -1,4 +1,4 @@
-// The entry of libholdup.so as a program, which is a job's witness (process/witness.hpp). One file is then all that a
+// The entry of the library as a program, which is a job's witness (process/witness.hpp). One file is then all that a
 // job needs to have installed.
 #include <dlfcn.h>
 #include <sys/prctl.h>

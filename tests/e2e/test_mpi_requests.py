@@ -1,0 +1,37 @@
+"""MPI programs that test their requests between pieces of work, have very many, or are stopped."""
+
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+from local_cluster import Cluster
+from local_mpi import SETTINGS, build, recording
+from mpi_bench import ON_THIS_MACHINE, OPEN_MPI, Bench
+
+pytestmark = pytest.mark.xdist_group("mpi")
+
+
+@pytest.fixture
+def bench(shared_cluster: Cluster, tmp_path: Path) -> Bench:
+    build()
+    bench = Bench(shared_cluster, tmp_path)
+    bench.compile("mpicc.openmpi", "overlap.c", "-o", "overlap")
+    return bench
+
+
+def test_a_test_that_completes_nothing_begins_no_run(bench: Bench) -> None:
+    bench.run(OPEN_MPI, "./overlap", "tests")
+    assert sum(event["ev"] == "run" for event in bench.events()) < 20
+
+
+def test_a_wait_for_any_of_many_requests_does_not_look_at_each(bench: Bench) -> None:
+    assert bench.run(OPEN_MPI, "./overlap", "many", ranks=1)[0] == "quick\n"
+
+
+def test_a_rank_that_is_stopped_has_not_crashed(bench: Bench) -> None:
+    environment = os.environ | SETTINGS | ON_THIS_MACHINE | recording(bench.job, bench.cluster.address)
+    subprocess.run([*OPEN_MPI, "-n", "1", "./overlap", "stop"], env=environment, cwd=bench.directory, timeout=100)
+    bench.cluster.wait_for_report(
+        bench.job, lambda report: any(each.get("terminated") for each in report["missing"]), 30
+    )
