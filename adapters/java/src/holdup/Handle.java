@@ -1,55 +1,36 @@
 package holdup;
 
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongUnaryOperator;
 
 /**
- * A native ring, lent to one thread at a time. Borrowing never waits: it gives 0 while the ring is out, or once it is
- * retired. So no order of threads can make the JVM use freed memory.
+ * A native pointer, which is used only under this object's monitor. So no order of threads can make the JVM use freed
+ * memory. Unlike any lock that a call must release, a monitor is also released when the stack overflows.
  */
 final class Handle {
-  private static final long OUT = -1;
-  private final AtomicLong state;
+  private volatile long pointer;
 
   Handle(long pointer) {
-    state = new AtomicLong(pointer);
+    this.pointer = pointer;
   }
 
-  /** Any result but 0 must be given back. */
-  long borrow() {
-    final long pointer = state.get();
-    return pointer != 0 && pointer != OUT && state.compareAndSet(pointer, OUT) ? pointer : 0;
+  /** For the holder of the monitor. It is 0 once it is retired. */
+  long pointer() {
+    return pointer;
   }
 
-  void giveBack(long pointer) {
-    state.setRelease(pointer);
-  }
-
-  /** What `call` makes of the pointer, or 0 if that cannot be borrowed. */
-  long lend(LongUnaryOperator call) {
-    final long pointer = borrow();
-    if (pointer == 0) {
-      return 0;
-    }
-    try {
-      return call.applyAsLong(pointer);
-    } finally {
-      giveBack(pointer);
-    }
+  /** What `call` makes of the pointer, or 0 once that is retired. */
+  synchronized long lend(LongUnaryOperator call) {
+    return isRetired() ? 0 : call.applyAsLong(pointer);
   }
 
   boolean isRetired() {
-    return state.get() == 0;
+    return pointer == 0;
   }
 
-  /** Takes the pointer for good, once its borrower is done. Later calls return 0. */
-  long retire() {
-    while (true) {
-      final long pointer = state.get();
-      if (pointer != OUT && state.compareAndSet(pointer, 0)) {
-        return pointer;
-      }
-      Thread.yield();
-    }
+  /** Takes the pointer for good. Later calls return 0. */
+  synchronized long retire() {
+    final long taken = pointer;
+    pointer = 0;
+    return taken;
   }
 }

@@ -3,7 +3,6 @@ package holdup;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.StampedLock;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -12,8 +11,8 @@ import java.util.function.Supplier;
  * This process's part of a job. Any thread may use it, and the collector's pauses are recorded by themselves. Once it
  * is closed, or if HOLDUP_DISABLE turns the library off, every call of it and of its workers does nothing.
  *
- * <p>The native job is freed only when nothing can reach it. So `pointer` is used only under the gate's read lock while
- * `open`, or while one of `rings` is borrowed; a close shuts the gate and retires every ring first.
+ * <p>The native job is freed only when nothing can reach it. So `pointer` is used only under the monitor of `gate`
+ * while `open`, or while `clock` or one of `rings` is lent; a close shuts the gate and retires those first.
  */
 public final class Job implements AutoCloseable {
   /** Why a process has gone: on purpose, which is no fault, or not. */
@@ -28,7 +27,8 @@ public final class Job implements AutoCloseable {
 
   final long pointer;
   private final String badSettings;
-  private final StampedLock gate = new StampedLock();
+  private final Object gate = new Object();
+  private final Handle clock;
   private final Set<Handle> rings = ConcurrentHashMap.newKeySet();
   private volatile boolean open;
   private volatile Counters last = Counters.NONE;
@@ -36,6 +36,7 @@ public final class Job implements AutoCloseable {
   private Job(long pointer, String badSettings) {
     this.badSettings = badSettings;
     this.pointer = pointer;
+    clock = new Handle(pointer);
     open = pointer != 0;
   }
 
@@ -120,7 +121,7 @@ public final class Job implements AutoCloseable {
 
   /** The cluster's time, in nanoseconds since the Unix epoch. It is 0 if the job is not open. */
   public long now() {
-    return ask(() -> Native.now(pointer), 0L);
+    return now(clock);
   }
 
   /** Adds to a sign of a worker that is open in this process. It takes a lock: call it a few times a slice at most. */
@@ -196,9 +197,10 @@ public final class Job implements AutoCloseable {
   /** Ends the workers that are still open, and waits up to `flushMs` for acknowledgements. */
   public synchronized Counters close(int flushMs) {
     if (open) {
-      final long stamp = gate.writeLock();
-      open = false;
-      gate.unlockWrite(stamp);
+      synchronized (gate) {
+        open = false;
+      }
+      clock.retire();
       rings.forEach(Handle::retire);
       last = new Counters(Native.close(pointer, Math.max(flushMs, 0)));
     }
@@ -235,11 +237,8 @@ public final class Job implements AutoCloseable {
   }
 
   private <T> T ask(Supplier<T> call, T ifClosed) {
-    final long stamp = gate.readLock();
-    try {
+    synchronized (gate) {
       return open ? call.get() : ifClosed;
-    } finally {
-      gate.unlockRead(stamp);
     }
   }
 

@@ -88,6 +88,10 @@ final class Native {
 
   static native byte[] error();
 
+  static native int watchProcess(long id);
+
+  static native int collectedStatus(int watched);
+
   static native long[] close(long job, int flushMs);
 
   static native long[] counters(long job);

@@ -20,12 +20,9 @@ public final class Relay implements AutoCloseable {
   }
 
   public void sendAt(long time, int from, int to, int ch, long seq) {
-    final long relay = handle.borrow();
-    if (relay != 0) {
-      try {
-        Native.relaySend(relay, time, from, to, ch, seq);
-      } finally {
-        handle.giveBack(relay);
+    synchronized (handle) {
+      if (!handle.isRetired()) {
+        Native.relaySend(handle.pointer(), time, from, to, ch, seq);
       }
     }
   }

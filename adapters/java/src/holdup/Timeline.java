@@ -2,8 +2,8 @@ package holdup;
 
 /**
  * The events of one worker. They are stamped with the present, or with the time that was given to {@link Worker#at}.
- * No call blocks or throws. One thread at a time may record: an event is ignored if it comes while another thread is
- * recording one, or after the worker has ended or its job is closed. Each `op` comes from {@link Job#op}.
+ * No call throws, or waits for anything but another thread's call for this worker. An event is ignored if it comes
+ * after the worker has ended or its job is closed. Each `op` comes from {@link Job#op}.
  */
 public class Timeline {
   /** In place of a partition or a round. */
@@ -99,12 +99,9 @@ public class Timeline {
   }
 
   private void record(int event, long a, long b, long c) {
-    final long worker = handle.borrow();
-    if (worker != 0) {
-      try {
-        Native.record(worker, event, time, a, b, c);
-      } finally {
-        handle.giveBack(worker);
+    synchronized (handle) {
+      if (!handle.isRetired()) {
+        Native.record(handle.pointer(), event, time, a, b, c);
       }
     }
   }
