@@ -91,6 +91,10 @@ class Spark:
             options += ["--conf", f"{key}={value}"]
         return self.start(name, "spark-submit", *options, *program, on=on)
 
+    def python(self, name: str, *arguments: object) -> subprocess.Popen[bytes]:
+        """Runs a program that starts Spark itself."""
+        return self.start(name, self._environment["PYSPARK_PYTHON"], *arguments)
+
     def orders(self, mode: str = "batch", work: str = "sleep") -> list[object]:
         return ["--class", "holdup.jobs.Orders", JOBS, self.faults, mode, work]
 

@@ -14,7 +14,8 @@ from pathlib import Path
 import pytest
 from conda_forge import conda
 from local_cluster import BINARY, ROOT, Cluster, Json, wait_for
-from local_spark import THREE_EXECUTORS, Spark
+from local_spark import PLUGIN, THREE_EXECUTORS, Spark
+from slow_service import places_with
 
 pytestmark = pytest.mark.xdist_group("spark")
 OLDER, NEWEST = "3.5.5", "4.1.2"
@@ -145,6 +146,48 @@ def test_a_streams_batches_share_their_stages_and_are_outputs(shared_cluster: Cl
         op for op, _ in {(event["op"], event["round"]) for event in events if {"op", "round"} < set(event)}
     )
     assert sum(count >= 2 for count in rounds.values()) >= 2
+
+
+def test_a_stages_name_has_no_secret_and_no_session(shared_cluster: Cluster, tmp_path: Path) -> None:
+    with Spark(tmp_path, shared_cluster.environment, NEWEST) as spark:
+        spark.submit("names", "local[2]", [ROOT / "tests/data/spark/eventful.py"])
+        wait_for(lambda: "\nrests\n" in spark.log("names"), "its queries", PATIENCE_S)
+        events = events_so_far(shared_cluster, "names", tmp_path / "trace.jsonl")
+        assert b"swordfish" not in shared_cluster.peers[0].get("/metrics").body
+    assert places_with("swordfish", shared_cluster, "names", shared_cluster.directory) == set()
+    stages = {event["op"].removeprefix("stage ") for event in events if event.get("op", "").startswith("stage ")}
+    assert {name for name in stages if not name.startswith(("collect", "count"))} == {
+        "Spark Connect",
+        "Spark Connect #2",
+    }
+
+
+def test_an_application_rests_though_its_listener_missed_events(shared_cluster: Cluster, tmp_path: Path) -> None:
+    with Spark(tmp_path, shared_cluster.environment, NEWEST) as spark:
+        short_queue = {"spark.scheduler.listenerbus.eventqueue.holdup.capacity": 1}
+        spark.submit("missed", "local[2]", [ROOT / "tests/data/spark/eventful.py"], short_queue)
+        wait_for(lambda: "\nrests\n" in spark.log("missed"), "its queries", PATIENCE_S)
+
+        def once_it_rests() -> list[Json]:
+            events = events_so_far(shared_cluster, "missed", tmp_path / "trace.jsonl")
+            return events if [event["backlog"] for event in events if "backlog" in event][-1] == 0 else []
+
+        assert any(event["ev"] == "lost" for event in wait_for(once_it_rests, "no backlog"))
+
+
+@pytest.mark.parametrize("status", [0, 1])
+def test_a_python_program_that_starts_spark_ends_only_if_it_succeeds(
+    shared_cluster: Cluster, tmp_path: Path, status: int
+) -> None:
+    def is_over(report: Json) -> bool:
+        rows = {row["worker"]: row.get("ended", False) for row in report["workers"]}
+        return len(rows) > 1 and all(ended for worker, ended in rows.items() if worker != 0)
+
+    with Spark(tmp_path, shared_cluster.environment, OLDER) as spark:
+        # It is not collected meanwhile, as older kernels then forget its status.
+        spark.python(name := f"status-{status}", ROOT / "tests/data/spark/standalone.py", name, PLUGIN, status)
+        last = shared_cluster.wait_for_report(name, is_over, PATIENCE_S)
+    assert last["missing"] == [{"worker": 0, "reason": "silent"}] * status
 
 
 @pytest.mark.parametrize(

@@ -20,6 +20,7 @@ final class DriverSampler implements Guard.Sampler {
 
   private final Job job;
   private final DriverTimeline timeline;
+  private final ListenerQueue queue;
   private final Frames frames = new Frames();
   private final Threads working = new Threads(WORKING);
   private final Threads compilers = Threads.compilers();
@@ -28,9 +29,10 @@ final class DriverSampler implements Guard.Sampler {
   private long readMs = System.currentTimeMillis();
   private long toldMs = readMs;
 
-  DriverSampler(Job job, DriverTimeline timeline) throws IOException {
+  DriverSampler(Job job, DriverTimeline timeline, ListenerQueue queue) throws IOException {
     this.job = job;
     this.timeline = timeline;
+    this.queue = queue;
     findPython();
   }
 
@@ -38,6 +40,7 @@ final class DriverSampler implements Guard.Sampler {
   public void sample(boolean endsSlice) throws IOException {
     timeline.sendOverdue();
     if (endsSlice) {
+      queue.checkForGap();
       job.vital(Numbers.DRIVER, Sign.BACKLOG, timeline.backlog());
     } else if (!timeline.isWorking()) {
       return;
@@ -67,7 +70,7 @@ final class DriverSampler implements Guard.Sampler {
   // Python has started the JVM, or under spark-submit the JVM has started Python.
   private void findPython() throws IOException {
     final ProcessHandle self = ProcessHandle.current();
-    final boolean isChild = System.getenv("_PYSPARK_DRIVER_CONN_INFO_PATH") != null;
+    final boolean isChild = DriverSide.IS_CHILD_OF_PYTHON;
     for (long id : (isChild ? self.parent().stream() : self.children()).mapToLong(ProcessHandle::pid).toArray()) {
       if (!new CpuMeter(Long.toString(id)).name().equals("java")) {
         python.add(working.add(Long.toString(id)));

@@ -1,5 +1,6 @@
 package holdup.spark;
 
+import holdup.ParentProcess;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.spark.SparkContext;
@@ -9,10 +10,13 @@ import org.apache.spark.rpc.RpcEndpointRef;
 
 /** Starts and stops the plugin in the driver. */
 final class DriverSide implements DriverPlugin {
+  static final boolean IS_CHILD_OF_PYTHON = System.getenv("_PYSPARK_DRIVER_CONN_INFO_PATH") != null;
+
   private final Guard guard = new Guard(this::abandon);
   private volatile Session session;
   private volatile DriverTimeline timeline;
   private volatile Executors executors;
+  private volatile ParentProcess python;
 
   /** Returns the settings for the executors, or none if they are to stay off. */
   @Override
@@ -24,13 +28,13 @@ final class DriverSide implements DriverPlugin {
       if (!session.job.isOpen()) {
         return;
       }
+      python = IS_CHILD_OF_PYTHON ? ParentProcess.watch() : null;
       timeline = new DriverTimeline(session);
       executors = new Executors(session.job, spark::isStopped);
       session.job.coordinate();
-      // In a queue of its own it neither waits for the application's listeners, nor holds them up.
-      spark.listenerBus().addToQueue(
-          new Listener(guard, timeline, executors, context.conf().getInt("spark.task.cpus", 1)), "holdup");
-      guard.keepSampling(new DriverSampler(session.job, timeline));
+      final ListenerQueue queue = new ListenerQueue(
+          spark.listenerBus(), new Listener(guard, timeline, executors, context.conf().getInt("spark.task.cpus", 1)));
+      guard.keepSampling(new DriverSampler(session.job, timeline, queue));
       passedOn.putAll(settings);
     });
     return passedOn;
@@ -46,6 +50,9 @@ final class DriverSide implements DriverPlugin {
 
   @Override
   public void shutdown() {
+    if (python != null) {
+      guard.run(() -> timeline.programExited(python.status()));
+    }
     guard.stop();
     if (timeline != null) {
       timeline.end();

@@ -4,9 +4,11 @@ import holdup.Timeline;
 import holdup.Worker;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.spark.scheduler.TaskInfo;
 
 /**
@@ -21,6 +23,7 @@ import org.apache.spark.scheduler.TaskInfo;
 final class DriverTimeline {
   private enum State { AWAITS_TASKS, AWAITS_EXECUTOR, IDLE, SCHEDULES, RUNS_PROGRAM }
 
+  private static final int SIGTERM = 15;
   private static final long MOST_HELD_MS = 20;
   private static final long CAUSED_WITHIN_MS = 50;
   private static final long LAUNCHED_WITHIN_MS = 200;
@@ -29,11 +32,12 @@ final class DriverTimeline {
   private final int scheduling;
   private final int program;
   private final int freeExecutor;
+  private final Map<String, Integer> allSlots = new HashMap<>();
   private final Map<String, Integer> freeSlots = new HashMap<>();
   private final Map<Integer, Integer> stages = new HashMap<>();  // the running ones, with their unfinished tasks
   private final Map<Long, Integer> stageOfTaskOut = new HashMap<>();
   private final List<TaskInfo> held = new LinkedList<>();
-  private int jobs;
+  private final Set<Integer> jobs = new HashSet<>();
   private int queries;
   private boolean quiet;
   private long lastEventMs;
@@ -47,11 +51,24 @@ final class DriverTimeline {
   }
 
   synchronized void executorAdded(String id, int slots) {
+    allSlots.put(id, slots);
     freeSlots.put(id, slots);
   }
 
   synchronized void executorRemoved(String id) {
+    allSlots.remove(id);
     freeSlots.remove(id);
+  }
+
+  synchronized void startAfresh(long missed) {
+    jobs.clear();
+    queries = 0;
+    stages.clear();
+    stageOfTaskOut.clear();
+    freeSlots.putAll(allSlots);
+    worker.lost(missed);
+    state = null;  // the gap lasts until a run or a wait is recorded
+    wake(System.currentTimeMillis());
   }
 
   synchronized void queries(long ms, int underWay) {
@@ -59,8 +76,12 @@ final class DriverTimeline {
     wake(ms);
   }
 
-  synchronized void job(long ms, boolean begins) {
-    jobs = Math.max(0, jobs + (begins ? 1 : -1));
+  synchronized void job(int id, long ms, boolean begins) {
+    if (begins) {
+      jobs.add(id);
+    } else {
+      jobs.remove(id);
+    }
     wake(ms);
   }
 
@@ -90,7 +111,7 @@ final class DriverTimeline {
   synchronized void ended(TaskInfo task, boolean answered) {
     final String executor = task.executorId();
     stages.computeIfPresent(stageOfTaskOut.remove(task.taskId()), (id, left) -> task.successful() ? left - 1 : left);
-    freeSlots.computeIfPresent(executor, (id, slots) -> slots + 1);
+    freeSlots.computeIfPresent(executor, (id, slots) -> Math.min(slots + 1, allSlots.get(id)));
     final TaskInfo next = held.stream().filter(other -> other.executorId().equals(executor)).findFirst().orElse(null);
     final long resultMs = next == null ? task.finishTime() : Math.min(task.finishTime(), next.launchTime());
     if (answered) {
@@ -111,7 +132,7 @@ final class DriverTimeline {
 
   /** The unfinished tasks. By this an application that has nothing to do is told from one that is starved. */
   synchronized long backlog() {
-    return Math.max(jobs + queries > 0 ? 1 : 0, stages.values().stream().mapToLong(left -> left).sum());
+    return Math.max(jobs.size() + queries > 0 ? 1 : 0, stages.values().stream().mapToLong(left -> left).sum());
   }
 
   /** The result that a launch is held for may be a large one, which takes long to fetch. */
@@ -134,6 +155,15 @@ final class DriverTimeline {
 
   synchronized boolean isWorking() {
     return state == State.SCHEDULES || state == State.RUNS_PROGRAM;
+  }
+
+  /** For a program in another process. Its status is as `wait` gives it. */
+  synchronized void programExited(int status) {
+    if (status == SIGTERM || status == (128 + SIGTERM) << Byte.SIZE) {
+      worker.terminate();
+    } else if (status != 0) {
+      worker.abandon();
+    }
   }
 
   /** Spark stops the context in the same way when the program has failed, which only its exit status shows. */
@@ -176,7 +206,7 @@ final class DriverTimeline {
     if (!stageOfTaskOut.isEmpty()) {
       return State.AWAITS_TASKS;
     }
-    if (jobs > 0) {
+    if (!jobs.isEmpty()) {
       return quiet && !stages.isEmpty() ? State.AWAITS_EXECUTOR : State.SCHEDULES;
     }
     return quiet && queries == 0 ? State.IDLE : State.RUNS_PROGRAM;

@@ -39,13 +39,21 @@ final class Listener extends SparkListener {
     this.cpusPerTask = cpusPerTask;
   }
 
+  /** Forgets what is under way, after Spark has dropped so many more events. */
+  synchronized void startAfresh(long missed) {
+    queries.clear();
+    jobsOutsideSql.clear();
+    actionOfStage.clear();
+    timeline.startAfresh(missed);
+  }
+
   @Override
-  public void onExecutorAdded(SparkListenerExecutorAdded added) {
+  public synchronized void onExecutorAdded(SparkListenerExecutorAdded added) {
     guard.run(() -> timeline.executorAdded(added.executorId(), added.executorInfo().totalCores() / cpusPerTask));
   }
 
   @Override
-  public void onExecutorRemoved(SparkListenerExecutorRemoved removed) {
+  public synchronized void onExecutorRemoved(SparkListenerExecutorRemoved removed) {
     guard.run(() -> {
       executors.remove(removed.executorId(), String.valueOf(removed.reason()));
       timeline.executorRemoved(removed.executorId());
@@ -53,7 +61,7 @@ final class Listener extends SparkListener {
   }
 
   @Override
-  public void onJobStart(SparkListenerJobStart job) {
+  public synchronized void onJobStart(SparkListenerJobStart job) {
     guard.run(() -> {
       final Query query = queryOf(job.properties());
       final Action action = query == null ? new Action(job.time()) : query.action;
@@ -66,36 +74,36 @@ final class Listener extends SparkListener {
       if (query == null) {
         jobsOutsideSql.put(job.jobId(), action);
       }
-      timeline.job(job.time(), true);
+      timeline.job(job.jobId(), job.time(), true);
     });
   }
 
   @Override
-  public void onJobEnd(SparkListenerJobEnd job) {
+  public synchronized void onJobEnd(SparkListenerJobEnd job) {
     guard.run(() -> {
       finish(jobsOutsideSql.remove(job.jobId()), job.time(), job.jobResult() instanceof JobSucceeded$);
       executors.forget(job.jobId());
-      timeline.job(job.time(), false);
+      timeline.job(job.jobId(), job.time(), false);
     });
   }
 
   @Override
-  public void onStageSubmitted(SparkListenerStageSubmitted stage) {
+  public synchronized void onStageSubmitted(SparkListenerStageSubmitted stage) {
     guard.run(() -> timeline.stageSubmitted(stage.stageInfo().stageId(), stage.stageInfo().numTasks()));
   }
 
   @Override
-  public void onStageCompleted(SparkListenerStageCompleted stage) {
+  public synchronized void onStageCompleted(SparkListenerStageCompleted stage) {
     guard.run(() -> timeline.stageCompleted(stage.stageInfo().stageId()));
   }
 
   @Override
-  public void onTaskStart(SparkListenerTaskStart task) {
+  public synchronized void onTaskStart(SparkListenerTaskStart task) {
     guard.run(() -> timeline.launched(task.stageId(), task.taskInfo()));
   }
 
   @Override
-  public void onTaskEnd(SparkListenerTaskEnd task) {
+  public synchronized void onTaskEnd(SparkListenerTaskEnd task) {
     guard.run(() -> {
       final Action action = actionOfStage.get(task.stageId());
       if (action != null && task.reason() instanceof Success$) {
@@ -110,7 +118,7 @@ final class Listener extends SparkListener {
   }
 
   @Override
-  public void onOtherEvent(SparkListenerEvent event) {
+  public synchronized void onOtherEvent(SparkListenerEvent event) {
     // An application may be run without Spark SQL's classes.
     if (event.getClass().getName().startsWith("org.apache.spark.sql.")) {
       guard.run(() -> onSqlEvent(event));

@@ -9,7 +9,7 @@ import org.apache.spark.sql.execution.ui.SparkListenerSQLExecutionStart;
 
 /** One execution of an SQL query, of an action on a data frame, or of a streaming query's batch. */
 final class Query {
-  private static final Pattern CALL_SITE = Pattern.compile("\\S+ at .+:\\d+");
+  private static final Pattern CALL_SITE = Pattern.compile("[\\w$]+ at [^:@]*(\\.(scala|java|kt|py|R)|<\\w+>):\\d+");
   private static final int MOST_NODES = 1_000;
 
   /** Null if the user has described the job instead. */

@@ -17,6 +17,8 @@ import org.apache.spark.storage.RDDInfo;
 final class StageNames {
   private static final int MOST_NAMES = 3_000;  // of the 4,096 operators that a job may have
   private static final Pattern DIRECTORIES = Pattern.compile("(?<= at ).*/");
+  // Its call sites go on with the request, which has the session's id and may have the query's text.
+  private static final String CONNECT = "Spark Connect";
 
   private final Map<List<Object>, Stage> byShape = new HashMap<>();
   private final Map<String, Integer> shapesAt = new HashMap<>();
@@ -44,6 +46,9 @@ final class StageNames {
 
   /** PySpark calls by reflection, whose frame has one name for the first 15 calls and another after them. */
   private static String steady(String site) {
+    if (site.startsWith(CONNECT)) {
+      return CONNECT;
+    }
     return site.replace(" at NativeMethodAccessorImpl.java:0", " at <unknown>:0");
   }
 }
