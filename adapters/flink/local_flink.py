@@ -6,7 +6,7 @@ import contextlib
 import json
 import subprocess
 import urllib.request
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from local_cluster import ROOT, Json, free_ports, wait_for
@@ -134,13 +134,16 @@ class Flink:
         main = "runtime.taskexecutor.TaskManagerRunner"
         self.task_managers[number] = self._start(f"tm-{number}", main, {**own, **self.own_settings.get(number, {})})
 
-    def submit(self, name: str, main: str, *arguments: object) -> str:
-        """Starts one of adapters/flink/jobs, and returns its id once all its subtasks are running or done."""
+    def run_client(self, main: str, *arguments: object, options: Sequence[str] = ()) -> None:
         command = [*self._java, "-XX:TieredStopAtLevel=1", "org.apache.flink.client.cli.CliFrontend", "run", "-d"]
-        command += [f"-Dpipeline.name={name}", "-c", f"holdup.jobs.{main}", str(self.jobs), *map(str, arguments)]
+        command += [*options, "-c", f"holdup.jobs.{main}", str(self.jobs), *map(str, arguments)]
         with open(self.directory / "client.log", "ab") as log:
             configuration = f"FLINK_CONF_DIR={self.directory / 'jobmanager'}"
             subprocess.run(["env", configuration, *command], stdout=log, stderr=log, check=True, timeout=180)
+
+    def submit(self, name: str, main: str, *arguments: object) -> str:
+        """Starts one of adapters/flink/jobs, and returns its id once all its subtasks are running or done."""
+        self.run_client(main, *arguments, options=[f"-Dpipeline.name={name}"])
         jobs = [job for job in self.rest("/jobs/overview")["jobs"] if job["name"] == name]
         job_id: str = max(jobs, key=lambda job: int(job["start-time"]))["jid"]
         wait_for(lambda: self.is_running(job_id), f"Flink to run {name}", 120)

@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 from local_cluster import Cluster, Json, wait_for
 from local_flink import Flink
+from slow_service import places_with
 from test_flink import agent  # noqa: F401 (a fixture)
 
 pytestmark = pytest.mark.xdist_group("flink-lives")
@@ -123,6 +124,28 @@ def test_a_job_manager_that_exits_ends_no_job_and_pages_unless_it_was_told_to_st
         assert not any(worker.get("ended") for worker in last["workers"]), "the job seems to have ended"
         assert {worker.get("terminated", False) for worker in last["missing"]} == {stop == signal.SIGTERM}
         wait_for(lambda: is_harmed(cluster) != (stop == signal.SIGTERM), "the metric on which the alert pages")
+
+
+def test_a_job_that_fails_for_its_checkpoints_has_not_ended(cluster: Cluster, tmp_path: Path) -> None:
+    settings = {"parallelism.default": 1, "execution.checkpointing.interval": "1s", "restart-strategy.type": "none"}
+    (tmp_path / "storage").mkdir()
+    (tmp_path / "checkpoints").symlink_to("storage")
+    with LoneFlink(tmp_path, cluster.address, settings) as flink:
+        flink.submit(JOB, "Shipments", flink.faults, "keyed")
+        cluster.wait_for_report(JOB, lambda report: report["complete"])
+        (tmp_path / "file").touch()
+        (tmp_path / "file").replace(tmp_path / "checkpoints")
+        cluster.wait_for_report(JOB, lambda report: report["verdict"]["kind"] == "restarting")
+
+
+def test_a_querys_literals_stay_in_the_job(cluster: Cluster, tmp_path: Path) -> None:
+    with LoneFlink(tmp_path, cluster.address, {"parallelism.default": 1}) as flink:
+        flink.run_client("SqlSelect")
+        (job,) = flink.rest("/jobs/overview")["jobs"]
+        assert "swordfish" in job["name"]
+        cluster.wait_for_report(name := f"query-{job['jid']}", lambda report: "where=" in str(report["workers"]))
+        assert b"swordfish" not in cluster.peers[0].get("/metrics").body
+    assert places_with("swordfish", cluster, name, cluster.directory) == set()
 
 
 def test_a_cluster_that_is_stopped_pages_nobody(cluster: Cluster, tmp_path: Path) -> None:

@@ -19,6 +19,12 @@ final class Attempt {
     }
   }
 
+  synchronized void fail(String failure) {
+    if (subtask != null) {
+      subtask.fail(failure);
+    }
+  }
+
   synchronized void lose(boolean wasStopped) {
     lost = true;
     onPurpose |= wasStopped;

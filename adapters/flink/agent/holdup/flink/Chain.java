@@ -56,7 +56,7 @@ final class Chain {
   }
 
   static String nameOf(StreamOperator<?> instance) {
-    return Roster.shorten(configOf(instance).getOperatorName());
+    return Names.ofOperator(configOf(instance).getOperatorName());
   }
 
   // Null for an operator that was written without either base class.

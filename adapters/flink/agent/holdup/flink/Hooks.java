@@ -20,6 +20,7 @@ public final class Hooks {
   private static final String NOT_STREAMING = "it is a batch job";
   private static final ThreadLocal<Object> SUBMITTED = new ThreadLocal<>();
   private static final ThreadLocal<Subtask> CURRENT = new ThreadLocal<>();
+  private static final ThreadLocal<String> GLOBAL_FAILURE = new ThreadLocal<>();
   private static String lastComplaint = "";
 
   private Hooks() {}
@@ -57,6 +58,23 @@ public final class Hooks {
     final Thread[] threads = new Thread[system.activeCount()];
     return Arrays.stream(threads, 0, system.enumerate(threads))
         .anyMatch(thread -> "SIGTERM handler".equals(thread.getName()));
+  }
+
+  /** On the JobManager, whose thread goes on to cancel the job's tasks. It is called with null when that is done. */
+  public static void failingGlobally(Throwable failure) {
+    GLOBAL_FAILURE.set(failure == null ? null : failure.getClass().getName() + " in the JobManager");
+  }
+
+  /** Such a cancellation is no clean end. Its request holds only the attempt's id. */
+  public static void cancelling(Tagged attemptId) {
+    if (GLOBAL_FAILURE.get() != null) {
+      attemptId.holdupTag(GLOBAL_FAILURE.get());
+    }
+  }
+
+  /** On a TaskManager. */
+  public static void failedByJobManager(Tagged task, String failure) {
+    ((Attempt) task.holdupTag()).fail(failure);
   }
 
   /** On a TaskManager, whose thread goes on to construct the task. */

@@ -46,6 +46,14 @@ final class Life {
     }
   }
 
+  void failure(String text) {
+    final long now = worker.now();
+    if (now != 0) {
+      job.frameAt(number, now, text);
+      job.vitalAt(number, now, Sign.FAILURES, 1);
+    }
+  }
+
   void failure(Throwable failure) {
     if (worker.isOpen()) {
       job.failure(number, failure);

@@ -26,8 +26,6 @@ import org.apache.flink.runtime.util.EnvironmentInformation;
 
 /** On the JobManager: numbers one execution graph's subtasks, vertex by vertex from the sources, and names its runs. */
 final class Roster {
-  // The library cuts names at 1,024 bytes, which must not lose what tells two of them apart.
-  private static final int MAX_NAME_CODE_POINTS = 240;
   private static final Set<ExecutionState> ALIVE =
       Set.of(ExecutionState.DEPLOYING, ExecutionState.INITIALIZING, ExecutionState.RUNNING);
 
@@ -47,7 +45,7 @@ final class Roster {
       firstWorkers.put(vertex.getJobVertexId(), workers);
       workers += vertex.getParallelism();
       // Workers with one operator name are compared, so two vertices that are both called "Map" must differ.
-      final String name = shorten(vertex.getName());
+      final String name = Names.ofOperator(vertex.getName());
       final int use = uses.merge(name, 1, Integer::sum);
       operators.put(vertex.getJobVertexId(), use == 1 ? name : name + " #" + use);
     }
@@ -62,7 +60,7 @@ final class Roster {
   synchronized Assignment assign(Execution execution, TaskDeploymentDescriptor descriptor) {
     final ExecutionVertex subtask = execution.getVertex();
     final Assignment result = identify(execution);
-    result.job = shorten(graph.getJobName());
+    result.job = Names.ofJob(graph.getJobName(), graph.getJobID());
     result.run = runOf(execution);
     result.workers = workers;
     result.firstSenders = subtask.getJobVertex().getInputs().stream()
@@ -165,11 +163,5 @@ final class Roster {
 
   private int number(ExecutionVertexID subtask) {
     return firstWorkers.get(subtask.getJobVertexId()) + subtask.getSubtaskIndex();
-  }
-
-  static String shorten(String name) {
-    return name.codePointCount(0, name.length()) <= MAX_NAME_CODE_POINTS
-        ? name
-        : name.substring(0, name.offsetByCodePoints(0, MAX_NAME_CODE_POINTS)) + "...";
   }
 }

@@ -336,6 +336,11 @@ public final class Subtask {
     }
   }
 
+  /** From any thread. */
+  void fail(String failure) {
+    life.failure(failure);
+  }
+
   boolean isIdle() {
     return state == State.IDLE;
   }

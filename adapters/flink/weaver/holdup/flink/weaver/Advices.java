@@ -82,12 +82,34 @@ final class Advices {
     }
   }
 
+  interface FailGlobally {
+    @OnMethodEnter(suppress = Throwable.class)
+    static void enter(@Argument(0) Throwable failure) {
+      Hooks.failingGlobally(failure);
+    }
+
+    @OnMethodExit(suppress = Throwable.class, onThrowable = Throwable.class)
+    static void exit() {
+      Hooks.failingGlobally(null);
+    }
+  }
+
+  interface AskToCancel {
+    @OnMethodEnter(suppress = Throwable.class)
+    static void enter(@This Execution execution) {
+      Hooks.cancelling((Tagged) execution.getAttemptId());
+    }
+  }
+
   interface Cancel {
     @OnMethodEnter(suppress = Throwable.class)
     static void enter(@FieldValue("taskSlotTable") TaskSlotTable<Task> slots, @Argument(0) ExecutionAttemptID id) {
       final Task task = slots.getTask(id);
-      if (task != null && ((Tagged) id).holdupTag() != null) {
-        Hooks.disconnecting(slots.getTasks(task.getJobID()), (Boolean) ((Tagged) id).holdupTag());
+      final Object reason = ((Tagged) id).holdupTag();
+      if (task != null && reason instanceof String) {
+        Hooks.failedByJobManager((Tagged) task, (String) reason);
+      } else if (task != null && reason != null) {
+        Hooks.disconnecting(slots.getTasks(task.getJobID()), (Boolean) reason);
       }
     }
   }

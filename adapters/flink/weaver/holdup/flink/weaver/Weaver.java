@@ -79,6 +79,9 @@ public final class Weaver {
     hook(RUNTIME + "taskexecutor.TaskExecutor", named("submitTask"), "Submit");
     hook(RUNTIME + "taskexecutor.TaskExecutor", named("disconnectJobManagerConnection"), "Disconnect");
     hook(RUNTIME + "executiongraph.Execution", named("suspend"), "GiveUp");
+    hook(RUNTIME + "scheduler.DefaultScheduler", named("handleGlobalFailure"), "FailGlobally");
+    hook(RUNTIME + "scheduler.adaptive.AdaptiveScheduler", named("handleGlobalFailure"), "FailGlobally");
+    hook(RUNTIME + "executiongraph.Execution", named("cancel"), "AskToCancel");
     hook(RUNTIME + "taskexecutor.TaskExecutor", named("cancelTask"), "Cancel");
     hook(TASK, isConstructor(), "Construct");
     hook(TASK, named("doRun"), "Start");
