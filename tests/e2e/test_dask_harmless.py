@@ -27,6 +27,22 @@ def test_results_and_random_numbers_are_the_same(printed: dict[str, str]) -> Non
     assert printed["recorded"] == printed["plain"] != ""
 
 
+@pytest.mark.parametrize(
+    "name, task", [("seceded", "lambda s: (distributed.secede(), time.sleep(s))"), ("coroutine", "asyncio.sleep")]
+)
+def test_reports_say_when_only_unrecorded_tasks_run(
+    shared_cluster: Cluster, tmp_path: Path, name: str, task: str
+) -> None:
+    with Dask(
+        conda("dask"), tmp_path / name, shared_cluster.environment | FROM_CHECKOUT | {"HOLDUP_JOB": name}
+    ) as dask:
+        dask.start_scheduler()
+        dask.add_worker("worker")
+        dask.ask(f"import asyncio, time; distributed.fire_and_forget(client.submit({task}, 600)); time.sleep(1)")
+        report = shared_cluster.wait_for_report(name, lambda each: "dropped" in str(each["missing"]), START_S)
+    assert [entry["worker"] for entry in report["missing"] if entry["reason"] == "dropped"] == [0]
+
+
 def test_no_secret_is_in_a_report_an_export_a_metric_or_a_stored_file(shared_cluster: Cluster, printed: object) -> None:
     shared_cluster.wait_for_report("dask", lambda report: any(op["op"] == "last" for op in report["operators"]))
     assert places_with("swordfish", shared_cluster, "dask", shared_cluster.directory) == set()

@@ -14,6 +14,7 @@ Message = dict[str, Any]
 WELCOME, PEERS, BATCH = "holdup-welcome", "holdup-peers", "holdup-batch"
 # What such a worker says of itself when it registers. The number rises whenever those operations change.
 ANNOUNCEMENT, PROTOCOL = "holdup", 1
+RECORDED_TASKS = "holdup_recorded_tasks"  # a metric in its heartbeats: how many of its running tasks are recorded
 
 guard = Guard("Dask")
 

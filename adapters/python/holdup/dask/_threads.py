@@ -93,8 +93,11 @@ class Threads:
             if thread.key == key:
                 self._end(thread)
 
+    def busy(self) -> list[Thread]:
+        return [thread for thread in list(self._threads.values()) if thread.key is not None]
+
     def tell_frames(self) -> None:
-        busy = [thread for thread in list(self._threads.values()) if thread.key is not None]
+        busy = self.busy()
         for thread, stack in zip(busy, stacks_of(thread.thread for thread in busy)):
             if stack:
                 self._loop.job.frame(thread.number, _place_in_code(stack))

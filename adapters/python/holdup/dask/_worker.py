@@ -11,7 +11,8 @@ from typing import Any
 from holdup import Job, Operator
 from holdup.dask._calls import Calls
 from holdup.dask._event_loop import CHORES, SCHEDULER, EventLoop, open_job
-from holdup.dask._hooks import ANNOUNCEMENT, BATCH, PEERS, PROTOCOL, WELCOME, Message, guard, is_failure, surround
+from holdup.dask._hooks import ANNOUNCEMENT, BATCH, PEERS, PROTOCOL, RECORDED_TASKS, WELCOME, Message, guard
+from holdup.dask._hooks import is_failure, surround
 from holdup.dask._labels import Label, forget_others
 from holdup.dask._stream import Stream
 from holdup.dask._threads import Thread, Threads
@@ -58,6 +59,7 @@ class _Member:
         self._labels: dict[Hashable, Label] = {}
         self._stream = Stream(self._loop, SCHEDULER, worker.batched_stream.comm, {"task-finished", "task-erred"}, len)
         self.threads = Threads(self._loop, name)
+        worker.metrics[RECORDED_TASKS] = lambda _: len(self.threads.busy())
         Calls(worker, self._loop, self._peers)
         _members[self._address] = self
         _hook_modules()
