@@ -5,8 +5,9 @@
 
 namespace holdup {
 
-// A claim is urgent if its job can give nothing back until it is met.
-enum class Claim { usual, urgent };
+// A claim is urgent if its job can give nothing back until it is met, and distant if its job's reports are far from
+// needing it.
+enum class Claim { usual, urgent, distant };
 
 // How much more a job that holds `held` of something may take, when all jobs together hold `used` of its `capacity`.
 // A job may hold eight times what is left free. So one alone gets eight ninths, greedy ones split that evenly, and

@@ -15,6 +15,8 @@ namespace {
 using wire::PutStatus;
 
 constexpr Nanos kHeardFor = 2 * kSecond;
+// Ahead of a job's next report. It is well past the grace, and the windows that are analysed at once.
+constexpr WindowId kDistantWindows = 15;
 // Of one window. A source for each of the most workers needs half of this, and a fence's reply has room for it.
 constexpr std::size_t kMaxStatementBytes = 8 * kMiB;
 constexpr std::size_t kStatementMargin = 256 * kKiB;
@@ -135,7 +137,10 @@ std::optional<std::uint64_t> Admission::room_after(OpenStream& stream, WindowId 
   const cluster::JobRecord& record = *stream.record;
   const cluster::Job* job = context_.ledger().job(stream.name);
   const bool all_published = job != nullptr && job->manifests.upper_bound(job->head) == job->manifests.end();
-  const Claim claim = all_published && window == record.next ? Claim::urgent : Claim::usual;
+  const bool is_distant = job != nullptr && window > job->first_unpublished() + kDistantWindows;
+  const Claim claim = all_published && window == record.next ? Claim::urgent
+                      : is_distant                           ? Claim::distant
+                                                             : Claim::usual;
   const std::uint64_t due = stream.bytes_due_before(window, *context_.ledger().span_of(window), context_.self);
   if (const auto left = committer_.room_after(record.stream, bytes + due, claim)) return left;
   const bool stuck =

@@ -35,7 +35,7 @@ std::vector<Candidate> candidates(const std::vector<Log>& logs, const Spares& sp
     Candidate candidate{.log = &log, .freed_bytes = log.bytes};
     for (const Log::Part& part : log.parts) {
       if (part.retired) continue;
-      if (spares(part)) {
+      if (part.needed || spares(part)) {
         candidate.freed_bytes -= part.bytes;
       } else {
         candidate.retiring.push_back(part);

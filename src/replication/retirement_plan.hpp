@@ -3,6 +3,7 @@
 // The oldest logs go first, but two kinds of event in them are spared, by being moved to another log: those of a job
 // that holds under a quarter of what the largest does, and those that are leased. So a flood gives up its own history
 // and not its neighbours', while jobs of like size go back equally far, and nothing of theirs is written twice.
+// What a report to come needs is always moved, so a job that is late keeps no old log for the sake of its own part.
 // A flood that has no history left takes the room of theirs, but for a sixteenth of the store.
 #pragma once
 

@@ -50,6 +50,7 @@ struct Held {
   std::size_t suspects = 0;      // segments that could not be read, and are neither sound again nor replaced
   bool movable = true;           // false once there was no room to move its segments to
 
+  bool can_be_moved() const { return movable && suspects == 0; }
   SliceId newest() const { return slices.empty() ? 0 : slices.back().first; }
   std::uint64_t budget_bytes() const { return std::max(disk_bytes, cost_bytes); }
 };

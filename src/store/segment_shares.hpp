@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/share.hpp"
+#include "store/retired.hpp"
 #include "store/segment_index.hpp"
 
 namespace holdup::store {
@@ -16,13 +17,17 @@ class Shares {
   bool protect(std::map<StreamId, SliceId> keep_from);
   bool is_needed(StreamId stream, SliceId slice) const;
   bool needless(const Held& held) const;
+  // Whether what is needed keeps the whole log. Up to half of a log can be moved to another instead, or a tiny job that
+  // is late would keep every log that it shares.
+  bool pins(const Held& held) const;
 
   // The calls below go by the last `count`.
-  void count(const Logs& logs);
+  void count(const Logs& logs, const Retired& retired);
   std::uint64_t needed_bytes() const { return needed_bytes_; }
   // Copies are made whatever their stream's share, so they could take the room that shares leave for a modest stream.
   // For such a one they do not count.
   std::uint64_t discount_for(StreamId stream, std::uint64_t usable_bytes) const;
+  // A distant claim leaves up to half of the store to the other streams' history, unless its stream is tiny.
   std::uint64_t room_for(StreamId stream, std::uint64_t usable_bytes, Claim claim) const;
 
  private:
@@ -31,12 +36,14 @@ class Shares {
     std::uint64_t own_bytes = 0;   // of those, without what other streams no longer need
   };
 
+  std::uint64_t needed_cost(const Held& held) const;
   Share share_of(StreamId stream) const;
 
   const std::uint64_t log_bytes_;
   std::optional<std::map<StreamId, SliceId>> keep_from_;
   std::map<StreamId, Share> needed_by_;
-  std::uint64_t needed_bytes_ = 0, needed_copied_bytes_ = 0;
+  std::map<StreamId, std::uint64_t> history_of_;  // the bytes that are not needed
+  std::uint64_t history_bytes_ = 0, needed_bytes_ = 0, needed_copied_bytes_ = 0;
 };
 
 }  // namespace holdup::store

@@ -281,7 +281,7 @@ void SegmentStore::protect(std::map<StreamId, SliceId> keep_from) {
   impl_->counted_fresh_bytes.reset();
   impl_->recent.forget_streams(
       [&](StreamId stream) { return !impl_->shares.is_needed(stream, std::numeric_limits<SliceId>::max()); });
-  if (impl_->crowded()) impl_->shares.count(impl_->logs);
+  if (impl_->crowded()) impl_->shares.count(impl_->logs, impl_->retired);
 }
 
 void SegmentStore::withhold(std::uint64_t bytes) {
@@ -301,7 +301,7 @@ bool SegmentStore::disk_is_full() const {
   if (room < impl_->reserve_bytes / 2 || impl_->over_quota) return true;
   const std::scoped_lock lock(impl_->mutex);
   for (const auto& [number, held] : impl_->logs) {
-    room += impl_->shares.needless(held) ? held.disk_bytes : 0;
+    room += impl_->shares.pins(held) ? 0 : held.disk_bytes;
   }
   return room < impl_->reserve_bytes + impl_->log_bytes;
 }

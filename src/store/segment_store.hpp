@@ -4,7 +4,7 @@
 // when it needs the room. It keeps to these rules:
 //
 //  1. A log is deleted only if each of its segments is retired, or has been synced to another log.
-//  2. A log that a report to come needs is not deleted, whatever is retired.
+//  2. A segment that a report to come needs is not deleted, whatever is retired.
 //  3. What cannot be read is never written over, cut off or deleted for that. It is read again now and then.
 //  4. Once it `sheds` a window, it confirms no further copy of that window.
 #pragma once
@@ -79,9 +79,10 @@ class SegmentStore {
       WindowId first = 0, last = 0;
       std::uint64_t bytes = 0;  // its share of the log's
       bool retired = false;
+      bool needed = false;  // by a report to come, so that it can only be moved
     };
     std::uint64_t number = 0, bytes = 0;
-    bool in_use = false;  // it is being written, a report to come needs it, or some of it is unknown
+    bool in_use = false;  // it is being written, reports to come need too much of it, or some of it is unknown
     bool movable = true;  // as far as is known, `compact` would succeed
     std::vector<Part> parts;
   };

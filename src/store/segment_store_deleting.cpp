@@ -39,7 +39,8 @@ std::vector<Fetch> SegmentStore::Impl::survivors(std::uint64_t number) const {
   const Held& held = logs.at(number);
   for (const SliceKey& key : held.slices) {
     const auto slice = slices.find(key);
-    if (slice == slices.end() || retired.covers(key.second, window_of(key.first))) continue;
+    const bool may_go = retired.covers(key.second, window_of(key.first)) && !shares.is_needed(key.second, key.first);
+    if (slice == slices.end() || may_go) continue;
     for (const Located& each : slice->second.segments) {
       if (each.log == number) found.push_back({each, held.log});
     }
@@ -49,7 +50,7 @@ std::vector<Fetch> SegmentStore::Impl::survivors(std::uint64_t number) const {
 
 std::shared_ptr<SegmentLog> SegmentStore::Impl::forget(Logs::iterator log) {
   const auto& [number, held] = *log;
-  HOLDUP_ASSERT(held.known && number != fresh_number && shares.needless(held) && survivors(number).empty());
+  HOLDUP_ASSERT(held.known && number != fresh_number && survivors(number).empty());
   for (const SliceKey& key : held.slices) {
     const auto slice = slices.find(key);
     if (slice == slices.end()) continue;
@@ -138,8 +139,9 @@ bool SegmentStore::Impl::compact(std::uint64_t number) {
   if (log == logs.end()) return true;
   // A segment that was found damaged is not listed, and so has not been moved.
   if (!log->second.known || log->second.suspects > 0 || number == fresh_number) return false;
-  if (!shares.needless(log->second) || !survivors(number).empty()) return true;  // it has been written to meanwhile
+  if (!survivors(number).empty()) return true;  // it has been written to meanwhile
   const std::shared_ptr<SegmentLog> emptied = forget(log);
+  shares.count(logs, retired);
   lock.unlock();
   emptied->remove();
   recount();
@@ -188,13 +190,15 @@ std::vector<SegmentStore::LogSummary> SegmentStore::logs() const {
   const std::scoped_lock lock(impl_->mutex);
   for (const auto& [number, held] : impl_->logs) {
     LogSummary& summary = summaries.emplace_back(LogSummary{number, held.budget_bytes()});
-    summary.in_use = !held.known || number == impl_->fresh_number || !impl_->shares.needless(held);
-    summary.movable = held.movable && held.suspects == 0;
+    summary.in_use = !held.known || number == impl_->fresh_number || impl_->shares.pins(held);
+    summary.movable = held.can_be_moved();
     const double scale = static_cast<double>(summary.bytes) / static_cast<double>(held.cost_bytes + 1);
     for (const auto& [stream, part] : held.parts) {
       const WindowId first = window_of(part.oldest), last = window_of(part.newest);
       const auto bytes = static_cast<std::uint64_t>(scale * static_cast<double>(part.cost_bytes));
-      summary.parts.push_back({stream, first, last, bytes, impl_->retired.covers(stream, first, last)});
+      const bool needed = impl_->shares.is_needed(stream, part.newest);
+      summary.parts.push_back(
+          {stream, first, last, bytes, !needed && impl_->retired.covers(stream, first, last), needed});
     }
   }
   return summaries;

@@ -130,7 +130,7 @@ SegmentStore::Appended SegmentStore::Impl::append(std::span<const Item* const> i
     if (item->awaited && shares.is_needed(item->stream, item->header.slice))
       recent.add(item->stream, item->header, item->bytes);
   }
-  if (active->appended() == entries.size()) shares.count(logs);  // a log's first batch decides its size
+  if (active->appended() == entries.size()) shares.count(logs, retired);  // a log's first batch decides its size
   return Appended::synced;
 }
 
