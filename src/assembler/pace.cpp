@@ -13,6 +13,9 @@ constexpr double kBusy = 0.3, kNearlyFull = 0.7;
 constexpr Nanos kMostLostGround = 3 * kSecond;
 // When the peers' loops are full, other jobs wait too.
 constexpr Nanos kMostLostGroundIfFull = 2 * kSecond;
+// Sources that all send a backlog at once fill the links' queues, and some then get nothing through for seconds. So a
+// job may lose as much ground as that backlog was long, up to this.
+constexpr Nanos kMostLostGroundInBacklog = 12 * kSecond;
 constexpr Nanos kTrendTime = 2 * kSecond;
 // How long a job's reports take with no queue is first shown by its first.
 constexpr Nanos kLongestStart = 3 * kSecond;
@@ -60,8 +63,23 @@ void Pace::note(const Reading& reading) {
   // After an outage, the sources' backlog may take all that the cluster has, before any report gains on the present.
   const bool catching_up = deliveries_.front().second - reading.strain.delay > kTrendTime / 2;
   const bool blameless = !pressed_ || reading.upset || raised || starting || catching_up;
-  excused_ = blameless ? lateness : std::clamp(excused_, lateness - own, lateness);
+  note_backlog(reading.strain.delay, blameless);
+  const Nanos inherited = backlog_ > kMostLostGround && least_delivery_ ? *least_delivery_ : 0;
+  const Nanos earned = std::min(own, reading.sealed_for + 2 * std::max<Nanos>(reading.strain.delay - inherited, 0));
+  excused_ = blameless ? lateness : std::clamp(excused_, lateness - earned, lateness);
   lost_ = lateness - excused_;
+}
+
+void Pace::note_backlog(Nanos delivery, bool blameless) {
+  if (blameless) least_delivery_.reset();
+  if (delivery == 0) return;  // nothing has lately come
+  if (delivery < kSlowDelivery) {
+    backlog_ = 0;
+    least_delivery_.reset();
+    return;
+  }
+  if (!least_delivery_) backlog_ = std::max(backlog_, delivery);
+  least_delivery_ = std::min(least_delivery_.value_or(delivery), delivery);
 }
 
 bool Pace::is_behind() const { return pressed_ && delay_ > kSlowDelivery; }
@@ -80,7 +98,9 @@ wire::Shed Pace::next(wire::Shed shed, WindowId window, bool may_pay) const {
                     : delay_ > 3 * kLongDelay / 2 ? 1
                     : delay_ > kLongDelay         ? std::max(kept - 1, 1)
                                                   : kept;
-  const bool worsens = lost_ >= (full_ ? kMostLostGroundIfFull : kMostLostGround) || (queued && fall() < kDraining);
+  const Nanos most_lost =
+      std::clamp(backlog_, full_ ? kMostLostGroundIfFull : kMostLostGround, kMostLostGroundInBacklog);
+  const bool worsens = lost_ >= most_lost || (queued && fall() < kDraining);
   // Steps below the usual are mostly for the backlog, and say little of what fits.
   const int too_few = !begun ? kLikelyTooFew : kept > kUsualKept ? shed.slices : shed.too_few;
   if (may_pay && worsens && fewer < kept && window - shed.raised >= kStepShowsAfter)

@@ -39,12 +39,17 @@ class Pace {
   // By how much the delay has fallen in the last moments.
   Nanos fall() const { return delays_.empty() ? 0 : delays_.front().second - delay_; }
   bool queues(int kept) const;
+  void note_backlog(Nanos delivery, bool blameless);
 
   Nanos delay_ = 0, last_report_delay_ = 0;
   std::deque<std::pair<Nanos, Nanos>> delays_;      // lately, each after its time
   std::deque<std::pair<Nanos, Nanos>> deliveries_;  // likewise
   std::optional<Nanos> least_per_slice_;            // of the reports' delays, lately
   Nanos excused_ = 0, lost_ = 0;                    // the two parts of its lateness; the second is ground
+  // How long deliveries took when they began to be slow through no fault of the job, and the least since. Only what
+  // they take beyond that is lost ground.
+  Nanos backlog_ = 0;
+  std::optional<Nanos> least_delivery_;
   bool pressed_ = false, nearly_full_ = false, full_ = false;
   std::optional<Nanos> starting_until_;
   WindowId raised_ = 0;

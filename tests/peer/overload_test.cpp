@@ -204,5 +204,42 @@ TEST_F(Overload, EndsForAJobOfAFleetThoughItSendsItsSlicesInBatches) {
   for (int window = kOnset + 50; window < kOnset + 70; ++window) ASSERT_EQ(report(window).shed, 0) << window;
 }
 
+// No window is sealed until the whole backlog is in, since the grace waits for that.
+TEST_F(Overload, IsNotABacklogThatShrinksSlowlyBesideAnAbsentWorker) {
+  start_jobs(kWorkers + 1);
+  load_links(0.7);
+  pause_peers();
+  at(kOnset + 15);
+  resume_peers();
+  at(80);
+  expect_nothing_shed_through(90);
+}
+
+// As when the sources' first burst overflows a switch's queue, and some connections back off.
+TEST_F(Overload, IsNotABacklogOfWhichSomeSourcesDeliverNothingForSeconds) {
+  start_jobs();
+  load_links(0.5);
+  pause_peers();
+  at(kOnset + 30);
+  resume_peers();
+  at(kOnset + 32);
+  for (const Source* each : std::span(processes).first(3)) stage.fabric.blob_time[each->address()] *= 10;
+  at(kOnset + 38);
+  load_links(0.5);
+  expect_nothing_shed_through(100);
+}
+
+TEST_F(Overload, IsABacklogThatGoesOnGrowing) {
+  start_jobs();
+  pause_peers();
+  at(kOnset + 30);
+  load_links(2);
+  resume_peers();
+  at(kOnset + 50);
+  const ledger::Write& span = stage.ledger.contents().at(cluster::keys::span(first + kOnset + 50));
+  EXPECT_GT(unpack<wire::Span>(*span.value).shed_of(record().stream).slices, 0);
+  load_links(0);
+}
+
 }  // namespace
 }  // namespace holdup::peer
