@@ -30,6 +30,8 @@ constexpr Nanos kStallMemory = 400 * kMillisecond;
 // A peer sends at most 50 pings a second, whatever the cluster's size.
 constexpr Nanos kLeastInterval = 200 * kMillisecond;
 constexpr Nanos kIntervalPerPeer = 20 * kMillisecond;
+// A peer that has not answered by then may have been dead for long, and the time is found without its clock.
+constexpr Nanos kClocksAwaitedFor = 10 * kSecond;
 constexpr Nanos kAwaitHearingEvery = 20 * kMillisecond;
 
 // Clocks that may well agree, such as those of one machine, are taken to.
@@ -181,14 +183,21 @@ std::optional<wire::OffsetEstimator::Estimate> Roll::offset_from_own_clock(const
 
 std::optional<Roll::Time> Roll::time() const {
   std::vector<Nanos> offsets{0}, least{0}, most{0};
+  // A silent peer's last reading votes only where the live clocks are too few, or it would back a wrong replacement.
+  const auto live =
+      1 + std::ranges::count_if(neighbours_, [](const auto& each) { return each.second.health.has_value(); });
+  const bool live_suffice = live >= 3 && 2 * live > std::ssize(neighbours_) + 1;
+  std::size_t awaited = 0;
   for (const auto& [peer, neighbour] : neighbours_) {
-    if (const auto estimate = offset_from_own_clock(peer)) {
+    const auto estimate = offset_from_own_clock(peer);
+    awaited += estimate || silent_for(peer) < kClocksAwaitedFor ? 1 : 0;
+    if (estimate && (neighbour.health || !live_suffice)) {
       offsets.push_back(likeliest(*estimate));
       least.push_back(estimate->offset - estimate->uncertainty);
       most.push_back(estimate->offset + estimate->uncertainty);
     }
   }
-  if (offsets.size() < 2 || 2 * offsets.size() <= neighbours_.size()) return std::nullopt;
+  if (offsets.size() < 2 || 2 * offsets.size() <= awaited) return std::nullopt;
   // Of two clocks that disagree, either may be the wrong one, and a source would believe it.
   if (offsets.size() == 2 && std::abs(offsets.back()) > kSecond) return time_by_hearsay();
   // One badly measured clock can decide which is the median, so the uncertainty is that of the median itself.

@@ -32,8 +32,8 @@ class Roll {
 
   // What this peer tells the others. Each part of the peer keeps its own fields up to date.
   Health& own_health();
-  // The lower median of the peers' clocks, once most of them have been read. If that is only two, they must agree,
-  // or the other peer must have read a third.
+  // The lower median of the peers' clocks, once most of them have been read or awaited in vain. If that is only two,
+  // they must agree, or the other peer must have read a third.
   std::optional<Time> time() const;
   // How far a peer's clock is ahead of that.
   Nanos clock_offset(const wire::Address& peer) const;

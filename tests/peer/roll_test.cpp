@@ -138,5 +138,26 @@ TEST_F(RollTest, PingsMayTakeLongerOnlyIfAllDo) {
   EXPECT_GT(peers[1].context.roll.overdue_after(), 500 * kMillisecond);
 }
 
+TEST_F(RollTest, AStoppedPeersClockDoesNotVoteBesideItsReplacements) {
+  peers[2].loop.clock_error = -60 * kSecond;
+  world.run_for(20 * kSecond);
+  peers[2].loop.pause();
+  world.run_for(3 * kSecond);
+  peers.emplace_back(*this, "d").loop.clock_error = -60 * kSecond;
+  world.run_for(5 * kSecond);
+  EXPECT_NEAR(peers[0].context.roll.time().value().now - world.now(), 0, kSliceLength);
+}
+
+TEST_F(RollTest, PeersThatRestartLearnTheTimeThoughMostOthersAreDead) {
+  for (const char* address : {"d", "e", "f", "g"}) peers.emplace_back(*this, address);
+  world.run_for(3 * kSecond);
+  peers.clear();
+  for (const char* address : {"a", "b", "c"}) peers.emplace_back(*this, address);
+  world.run_for(kSecond);
+  EXPECT_FALSE(peers[0].context.roll.time()) << "the others may be starting too";
+  world.run_for(12 * kSecond);
+  EXPECT_TRUE(peers[0].context.roll.time());
+}
+
 }  // namespace
 }  // namespace holdup::peer
