@@ -31,6 +31,8 @@ void Backlog::add(Blob bytes, Nanos ready_at) {
   auto last = lots_.lower_bound({header.slice + 1, 0});
   const bool joins = last != lots_.begin() && (--last)->first.first == header.slice &&
                      shrinkable_.contains(last->first) && last->second.bytes < kFullLotBytes;
+  // A paced job may run ahead, and its wait for the present is no slow delivery.
+  if (ready_at != 0) ready_at = std::max(ready_at, slice_start(header.slice + 1));
   if (!joins) last = lots_.emplace(LotId(header.slice, next_serial_++), Lot{.ready_at = ready_at}).first;
   const std::size_t added = cost(last->second.parcels.emplace_back(std::move(bytes), header));
   last->second.divided_for = 0;
