@@ -81,7 +81,7 @@ function partView(report, field, name) {
   const pace = paceAgainst(others.flat());
   const figure = (label, of, format) => html("div", {}, html("dt", {}, label), html("dd", {}, format(of(members)),
     others.length > 0 && html("span", {class: "muted"}, ` others ${format(median(others.map(of)))}`)));
-  const paces = members.map(pace).filter(Boolean);
+  const [slowest] = members.filter(pace).sort((a, b) => pace(b) - pace(a));
   const row = worker => [
     workerLink(worker), worker.op, partLink("process", worker.process), partLink("host", worker.host),
     percent(worker.share),
@@ -96,8 +96,9 @@ function partView(report, field, name) {
       figure("Path share", workers => sum(workers, "share"), percent),
       figure("Busy", workers => mean(workers, "busy"), percent),
       figure("Events", workers => sum(workers, "events"), count),
-      paces.length > 0 && html("div", {}, html("dt", {}, "Time per record"),
-        html("dd", {}, times(median(paces)), html("span", {class: "muted"}, " that of the same work elsewhere")))),
+      slowest && html("div", {}, html("dt", {}, "Time per record"),
+        html("dd", {}, times(pace(slowest)),
+          html("span", {class: "muted"}, ` that of the same work elsewhere, in ${workerName(slowest)}, its slowest`)))),
     table(["Worker", "Operator", "Process", "Host", "Path share", "Busy", "Records", "Time per record", ""],
       [...members].sort((a, b) => b.share - a.share).slice(0, MAX_ROWS).map(row)),
     members.length > MAX_ROWS && html("p", {class: "muted"}, `The ${MAX_ROWS} with most of the path.`),

@@ -4,7 +4,7 @@ import {html, printable, show} from "./dom.js";
 import {evidenceCard} from "./evidence.js";
 import {explanationCard} from "./explanation.js";
 import {codeCard, hasCode} from "./flame.js";
-import {chooseJob, jobsBanner, troubleOf, troubledJobs} from "./jobs.js";
+import {chooseJob, isCurrent, jobsBanner, troubleOf, troubledJobs} from "./jobs.js";
 import {healthCard, incidentsCard} from "./lists.js";
 import {isLookingUp, lookupCard} from "./lookup.js";
 import {downloads, listenToTimeField} from "./moment.js";
@@ -27,6 +27,12 @@ const FRESH_SECONDS = 11;  // reports are promised within 10 s of their window's
 const WINDOW_CARDS = {
   evidence: evidenceCard, path: pathCard, operators: operatorsCard, explanation: explanationCard, trace: traceCard,
   workers: workersCard, code: codeCard,
+};
+// What a report must have for a card to say anything. With every worker missing, none can be set beside the others.
+const NEEDS = {
+  code: hasCode,
+  explanation: ({explanation}) => explanation,
+  evidence: ({events, complete, verdict}) => events > 0 || complete || isFinding(verdict.kind),
 };
 
 const byId = id => document.getElementById(id);
@@ -174,13 +180,13 @@ function drawWindow(trouble) {
   const key = JSON.stringify([view.here, innerWidth, (view.before || {}).window]);
   if (!trouble && (drawn.report !== view.report || drawn.key !== key)) {
     for (const [id, card] of Object.entries(WINDOW_CARDS)) {
-      draw(id, card, id === "code" ? hasCode(view.report) : id !== "explanation" || view.report.explanation);
+      draw(id, card, id in NEEDS ? NEEDS[id](view.report) : true);
     }
   }
   drawn = trouble ? {} : {report: view.report, key};
 }
 
-function update() {
+function drawAll() {
   view = currentView();
   noteJobShown(view.job && view.job.job);
   ask(view);
@@ -201,6 +207,16 @@ function update() {
   drawWindow(trouble);
   draw("incidents", incidentsCard, view.range);
   draw("health", healthCard, view.status);
+}
+
+// The cards above the timeline change their height from one second to the next. Once the page is scrolled to the
+// timeline, it stays where it is on the screen, and so under a finger that drags along it.
+function update() {
+  const top = () => byId("timeline").getBoundingClientRect().top;
+  const was = top();
+  const isHeld = scrollY > 0 && was > 0 && was < innerHeight;
+  drawAll();
+  if (isHeld && !view.live) scrollBy(0, top() - was);
 }
 
 // What a link leads to comes into view.
@@ -228,7 +244,12 @@ queueMicrotask(() => Object.assign(document.documentElement.dataset, {theme: loc
 byId("job").addEventListener("change", ({target}) => {
   location.hash = linkToJob(target.value);
 });
-byId("find").addEventListener("input", ({target}) => go(only({find: target.value.trim() || undefined})));
+byId("find").addEventListener("input", ({target}) => {
+  // With no present report to search, as when the job has ended, the search goes to the last one.
+  const at = view.live && view.job && view.job.last !== null && !isCurrent(view.job) && !(view.report || {}).early
+    ? view.job.last : view.here.at;
+  go(only({find: target.value.trim() || undefined, at}));
+});
 byId("find").addEventListener("keydown", ({key}) => {
   const best = key === "Enter" && view.here.find && document.querySelector("#lookup td a");
   if (best) best.click();

@@ -100,6 +100,10 @@ export function findTrouble(view) {
   if (report && report.early) return null;
   if (job.aged_out) return trouble("Ended", "The job’s reports have aged out");
   if (job.last === null) return job.running ? overdueTrouble(view) : trouble("Ended", "The job ended with no report");
+  if (job.running && job.last < here.at && here.at <= view.now) {
+    return trouble("Nothing to show", `The report of ${zoned(here.at)} is still to come`,
+      "It will be shown here once it is published.", lastLink(job.last));
+  }
   if (here.at < job.first || here.at > job.last) {
     return trouble("Nothing to show", `There is no report of ${zoned(here.at)}`,
       ["This job’s reports run from ", html("a", {href: link({at: job.first})}, dated(job.first)), " to ",

@@ -14,21 +14,26 @@ WIDTH, HEIGHT = 360, 700
 
 
 @pytest.fixture
-def phone(page: webdriver.Chrome) -> Iterator[webdriver.Chrome]:
+def peer() -> Iterator[ScriptedPeer]:
+    with ScriptedPeer() as started:
+        yield started
+
+
+@pytest.fixture
+def phone(page: webdriver.Chrome, peer: ScriptedPeer) -> webdriver.Chrome:
     """It shows an incident that has just begun, with the timeline in the middle of the screen."""
     metrics = {"width": WIDTH, "height": HEIGHT, "deviceScaleFactor": 1, "mobile": True}
     page.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
     page.execute_cdp_cmd("Emulation.setTouchEmulationEnabled", {"enabled": True})
-    with ScriptedPeer() as peer:
-        verdict = finding("slow_worker", **named(13))
-        peer.latest = report(verdict)
-        culprit = {"kind": "slow_worker", "culprit": "worker 13", "verdict": verdict}
-        peer.incidents = [culprit | {"from": NOW - 3, "to": NOW - 1, "peak": NOW - 1, "ongoing": True}]
-        page.get(peer.url)
-        sees(page, "#health", "Raw events")
-        wait_for(lambda: "worker 13" in page.page_source and text_of(page, "#timeline"), "the timeline")
-        page.execute_script("document.querySelector('.chart').scrollIntoView({block: 'center'})")
-        yield page
+    verdict = finding("slow_worker", **named(13))
+    peer.latest = report(verdict)
+    culprit = {"kind": "slow_worker", "culprit": "worker 13", "verdict": verdict}
+    peer.incidents = [culprit | {"from": NOW - 3, "to": NOW - 1, "peak": NOW - 1, "ongoing": True}]
+    page.get(peer.url)
+    sees(page, "#health", "Raw events")
+    wait_for(lambda: "worker 13" in page.page_source and text_of(page, "#timeline"), "the timeline")
+    page.execute_script("document.querySelector('.chart').scrollIntoView({block: 'center'})")
+    return page
 
 
 def touch(page: webdriver.Chrome, *points: tuple[int, int]) -> None:
@@ -67,3 +72,18 @@ def test_matches_appear_on_the_screen_and_a_report_can_be_downloaded(phone: webd
     sees(phone, "#lookup", "Matches")
     assert 0 < phone.execute_script("return document.querySelector('#lookup td').getBoundingClientRect().top") < 400
     assert "report" in text_of(phone, "#downloads")
+
+
+def test_the_chart_stays_under_a_finger_while_the_verdict_changes(phone: webdriver.Chrome, peer: ScriptedPeer) -> None:
+    top = "return document.querySelector('.chart').getBoundingClientRect().top"
+    before = phone.execute_script(top)
+    for step, length in enumerate([1, 60, 1, 30, 1]):
+        peer.latest = report(finding("slow_worker", **named(13), text=f"Step {step}. " * length))
+        event = {
+            "type": "touchMove" if step else "touchStart",
+            "touchPoints": [{"x": 60 + 40 * step, "y": HEIGHT // 2}],
+        }
+        phone.execute_cdp_cmd("Input.dispatchTouchEvent", event)
+        if step:
+            sees(phone, "#verdict", f"Step {step}.")
+            assert phone.execute_script(top) == pytest.approx(before, abs=3)

@@ -133,3 +133,37 @@ def test_the_page_and_the_command_say_what_a_loss_is_a_part_of(peer: ScriptedPee
     why = subprocess.run([BINARY, "why", "--explain", "--cluster", peer.url], capture_output=True, text=True).stdout
     assert why.count("90% of the job's latency") == 2 and "90% of the job's time" not in why, why
     assert "time per record" in why and "against 0" not in why, why
+
+
+def test_a_process_shows_the_pace_of_its_slowest_worker(peer: ScriptedPeer, page: webdriver.Chrome) -> None:
+    peer.latest = report(finding("slow_worker", **named(13)))
+    peer.latest["workers"][13]["ns_per_record"] = 4000
+    page.get(f"{peer.url}/#job={JOB}&process=tm-3")
+    sees(page, "#lookup dl", "4× that of the same work elsewhere, in enrich 14/1000")
+
+
+def test_a_search_in_an_ended_job_reads_its_last_report(peer: ScriptedPeer, page: webdriver.Chrome) -> None:
+    peer.job |= {"running": False, "fresh": False, "last": NOW - 100}
+    page.get(peer.url)
+    sees(page, "h1", "The job ended")
+    page.find_element(By.ID, "find").send_keys("tm-17")
+    sees(page, "#lookup", "tm-17")
+    sees(page, "#verdict", "Not live")
+
+
+def test_the_second_of_an_early_answer_says_that_its_report_is_coming(
+    peer: ScriptedPeer, page: webdriver.Chrome
+) -> None:
+    peer.job["last"] = NOW - 7
+    page.get(f"{peer.url}/#job={JOB}&at={NOW - 2}")
+    sees(page, "h1", "is still to come")
+    peer.job["last"] = NOW - 2
+    sees(page, "#verdict", "The text.")
+
+
+def test_no_worker_has_most_of_the_path_when_all_are_missing(peer: ScriptedPeer, page: webdriver.Chrome) -> None:
+    missing = [{"worker": number, "reason": "silent"} for number in range(1000)]
+    peer.latest = report({"kind": "unknown"}, events=0, complete=False, missing=missing, health={"state": "unknown"})
+    page.get(peer.url)
+    sees(page, "#workers", "workers")
+    assert text_of(page, "#evidence") == ""
