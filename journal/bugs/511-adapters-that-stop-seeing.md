@@ -18,3 +18,13 @@ After Spark had dropped listener events, an idle application was `stopped` (`eng
 
 The plugin now reads its queue's count of dropped events. After a gap it records the loss, and forgets what is under way until the queue has drained. `statusTracker` was rejected, since it is
 fed by a queue that drops events too. The cost is that an action which spans the gap has no backlog. The test is `test_an_application_rests_though_its_listener_missed_events`.
+
+## Dask
+
+A long task that had seceded, or a coroutine, was a confirmed `starved` (`engines/dask_seceded_task_pages`). It counted as backlog, and no worker recorded it.
+
+Workers now say in their heartbeats how many of their tasks are recorded. While only others run, the scheduler records lost events. I expected that to be enough, but the job still paged:
+the engine took a stop of outputs for a stall even where those had been dropped. It now says `unknown` if the workers that put out results lose events and nothing else runs.
+`LostSight` failed without that rule. `test_reports_say_when_only_unrecorded_tasks_run` checks the adapter's part, and was not run without it.
+
+The cost is that such reports are partial, and that a seceded task which hangs pages nobody.

@@ -124,6 +124,15 @@ bool Case::is_preparing() const {
          std::ranges::count_if(seen.workers, works) <= 1 && std::ranges::none_of(seen.workers, has_begun);
 }
 
+bool Case::has_lost_sight() const {
+  const auto marks = [](const Member& member) { return member.life == Life::marking; };
+  const auto shows_nothing = [&](const Member& member) {
+    const bool has_dropped = member.absence == Member::Absence::dropped;
+    return member.busy < kCollapsed && (has_dropped || (!marks(member) && (member.is_whole() || !member.is_alive())));
+  };
+  return std::ranges::any_of(members, marks) && std::ranges::all_of(members, shows_nothing) && is_blind();
+}
+
 bool Case::is_blind() const {
   if (seen.spec.shed > 0) return true;
   const auto marks = [](const Member& member) { return member.life == Life::marking; };

@@ -59,6 +59,9 @@ struct Case {
   // Whether so much is lacking that a window without a finding is no all-clear: half of the workers or of the path,
   // all the outputs, or any slice of every worker.
   bool is_blind() const;
+  // Whether nothing is seen to run, while all that put out results say that they lose events. An adapter does so for
+  // work that it cannot record, so the job need not have stopped.
+  bool has_lost_sight() const;
   // One worker has run alone so far, as a driver does before its first task.
   bool is_preparing() const;
   bool has_past() const { return before.lessons >= kLeastPast * windows_in(before.usual_step); }

@@ -17,6 +17,7 @@ class Stall : WaitGraph {
   using WaitGraph::WaitGraph;
 
   std::vector<Finding> find() const {
+    if (now_.has_lost_sight()) return {};
     for (const auto kind : {&Stall::deadlock, &Stall::silent, &Stall::overdue_runs, &Stall::endless_loops,
                             &Stall::named_link, &Stall::absent, &Stall::link_in_line, &Stall::ended_early,
                             &Stall::quiet_sources, &Stall::any_link, &Stall::mismatched, &Stall::idle_blocker}) {

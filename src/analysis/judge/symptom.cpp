@@ -339,6 +339,10 @@ bool is_young_and_no_slower(const JobPast& job, const Symptom& symptom) {
 
 Symptom measure_symptom(const Case& now, Past& next) {
   Symptom symptom;
+  if (now.has_lost_sight()) {
+    next.job.forget_slices();
+    return symptom;
+  }
   now.shows_speed() ? measure_speed(now, next.job, symptom) : next.job.forget_slices();
   // Only records, or calls to an outside system, show that a job which sends less is still at the same work.
   const auto is_measured = [](const auto& stage) {
