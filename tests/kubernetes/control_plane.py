@@ -32,13 +32,14 @@ class ControlPlane:
         wait_for(self._is_up, "the API server", 120)
         self._start(
             programs / "kube-controller-manager",
-            *(f"--kubeconfig={self._config}", "--controllers=statefulset,serviceaccount,disruption"),
+            *(f"--kubeconfig={self._config}", "--controllers=statefulset,serviceaccount,disruption,garbagecollector"),
             *("--leader-elect=false", "--secure-port=0"),
         )
 
-    def call(self, path: str, created: Json | None = None) -> Json:
+    def call(self, path: str, created: Json | None = None, method: str | None = None) -> Json:
         headers = {"Authorization": f"Bearer {self._token}", "Content-Type": "application/json"}
-        request = urllib.request.Request(SERVER + path, json.dumps(created).encode() if created else None, headers)
+        body = json.dumps(created).encode() if created else None
+        request = urllib.request.Request(SERVER + path, body, headers, method=method)
         tls = urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=self._authority))
         with urllib.request.build_opener(urllib.request.ProxyHandler({}), tls).open(request, timeout=30) as reply:
             return dict(json.load(reply))

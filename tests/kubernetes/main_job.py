@@ -47,6 +47,25 @@ def await_probes(pod: Json, peer: Peer) -> None:
     wait_for(lambda: not peer.get("/api/v1/status").json()["problems"], "Healthy", 120)
 
 
+def grow_disks(kubernetes: ControlPlane) -> None:
+    """By the manual's steps, which must leave the pods running. No volume here can really grow."""
+    sets = f"/apis/apps/v1{NAMESPACE}/statefulsets"
+    pods = {pod["metadata"]["uid"] for pod in await_pods(kubernetes)}
+    kubernetes.call(
+        f"{sets}?labelSelector=app.kubernetes.io/instance%3Dholdup", {"propagationPolicy": "Orphan"}, "DELETE"
+    )
+    wait_for(lambda: not kubernetes.call(sets)["items"], "the StatefulSets to go", 120)
+    options = ("--namespace=watch", "--reuse-values", "--set=storage.size=48Gi")
+    kubernetes.helm("upgrade", "holdup", ROOT / "deploy" / "helm", *options)
+    assert json.dumps([each["spec"] for each in kubernetes.call(sets)["items"]]).count('"48Gi"') == 3
+    wait_for(lambda: all(each["status"].get("replicas") == 1 for each in kubernetes.call(sets)["items"]), "adoption")
+    assert {pod["metadata"]["uid"] for pod in kubernetes.call(f"/api/v1{NAMESPACE}/pods")["items"]} == pods
+    claims = kubernetes.call(
+        f"/api/v1{NAMESPACE}/persistentvolumeclaims?labelSelector=app.kubernetes.io/instance%3Dholdup"
+    )
+    assert len(claims["items"]) == 3
+
+
 def main(programs: Path, directory: Path) -> None:
     credentials = directory / "credentials"
     subprocess.run([BINARY, "credentials", "*.holdup-peers.watch.svc.cluster.local", "--out", credentials], check=True)
@@ -78,6 +97,7 @@ def main(programs: Path, directory: Path) -> None:
     job.send_signal(signal.SIGINT)
     acknowledged: int = json.loads(job.communicate()[0])["events"]["acknowledged"]
     wait_for(lambda: sum(int(each["events"]) for each in peers[1].reports("j")) >= acknowledged > 0, "every event")
+    grow_disks(kubernetes)
 
 
 if __name__ == "__main__":
