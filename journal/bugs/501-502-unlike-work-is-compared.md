@@ -15,7 +15,7 @@ The judge took a worker's time for each record as the speed of its machine, what
 
 ## Fix
 
-`judge/same_work.hpp` says when two measurements are of the same work. Smaller runs that take no longer are no slowness, in a worker or a stage.
+`judge/same_work.hpp` says when two measurements are of the same work. Smaller runs that take less time, or that leave nothing unread, are no slowness, in a worker or a stage.
 Advice to restart needs six slow runs, counted over the accused workers, unless a vital sign gives the cause. An open run of unknown size has the stage's usual size.
 A spared operator with records clears the core once it is a fifth of the worker's usual work. Fewer results are no harm while the sources read as much less and wait as much as ever.
 
@@ -25,5 +25,6 @@ A spared operator with records clears the core once it is a fifth of the worker'
 
 **Wrong guesses.** Letting any spared operator clear the core failed `WhatChanged.RecordsAreNoHeavierIfOneOperatorTakesThemAsQuickly`, where the operator only reads.
 Excusing small runs only in a worker with time to spare missed ranks in lock step, which are always busy.
+The first fix excused all smaller runs that took no longer. A tester, a model, showed that this hid a fivefold straggler whose batches a timer cuts: `SameWork.BatchesThatATimerCuts*`.
 
 The Spark log still has leads on single slots whose one task was long. They are `machine_unsure`.

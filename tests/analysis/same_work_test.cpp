@@ -46,6 +46,38 @@ TEST(SameWork, ASlowWorkerIsNamedThoughItsBatchesAreSmall) {
   EXPECT_THAT(answers(with_quiet_partitions(1, 6), 15), testing::Each(testing::EndsWith(" slow_worker 1")));
 }
 
+// Four workers each score records for 40 ms at a time, and the first `slow` of them come to get through a fifth as
+// many.
+std::vector<Json> with_timed_batches(WorkerId slow, bool meet, bool tell_backlog) {
+  Script script(4);
+  std::uint64_t step = 0;
+  for (Nanos now = 0; now < ms(30'000); now += ms(45), ++step) {
+    for (WorkerId id = 0; id < 4; ++id) {
+      const bool is_slow = id < slow && now >= kWorkChanges;
+      script.run(id, now, "score", is_slow ? 20 : 100);
+      script.output(id, now + ms(40), is_slow ? 20 : 100);
+      const Nanos done = now + ms(40) + mix(id, step) % 1000;
+      meet ? script.add(id, done, Kind::wait_group, 0, step) : script.wait(id, done);
+      if (tell_backlog)
+        script[id].vitals[now - now % kSliceLength] = {.backlog = is_slow ? 80 + (now - kWorkChanges) / ms(1) : 0};
+    }
+  }
+  return reports(script, 29);
+}
+
+TEST(SameWork, BatchesThatATimerCutsAreSmallerBecauseTheirWorkerIsSlow) {
+  for (const bool meet : {false, true}) {
+    for (const bool tell_backlog : {false, true}) {
+      const std::vector<Json> one = with_timed_batches(1, meet, tell_backlog);
+      EXPECT_THAT(answers(one, 18), ElementsAre("slower slow_worker 0")) << meet << tell_backlog;
+      // Without a backlog, it may as well get less input.
+      EXPECT_EQ(one.back()["verdict"].contains("machine_unsure"), !tell_backlog) << meet;
+      EXPECT_THAT(answers(with_timed_batches(4, meet, tell_backlog), 18), ElementsAre("slower slow_operator score"))
+          << meet << tell_backlog;
+    }
+  }
+}
+
 TEST(SameWork, ADriverThatOnlyPollsIsNotSlow) {
   Script script(2);
   for (Nanos now = 0; now < ms(25'000); now += ms(50)) {

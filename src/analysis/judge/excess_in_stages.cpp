@@ -65,7 +65,7 @@ bool StageExcess::is_steady(const Stage& stage) const {
 // progress. A job that waits for input, or has halted, has more only if the stage is busier too.
 Ratio StageExcess::factor_of(const Stage& stage, const Like& like, Nanos busy) const {
   if (waits_for_a_straggler(now_, stage, like)) return kOne;
-  const bool compares = stage.lessons > 0 && !has_only_smaller_runs(now_, stage, like);
+  const bool compares = stage.lessons > 0 && !has_only_smaller_runs(now_, symptom_, stage, like);
   const Ratio dearer = compares ? ratio(like.cost.typical, stage.usual_cost) : kOne;
   const Ratio growth = ratio(busy, stage.usual_busy + 1);
   // Results that come at random take a while to show their range.

@@ -166,7 +166,7 @@ std::vector<Finding> find_suspects(const Case& now, const Symptom& symptom, Past
   allow_for_newcomers(now, symptom, work.dearer, next);
   excuse_displaced_work(next, work);
   std::vector<Finding> suspects = explain(now, work.dearer);
-  for (Finding& slow : suspects) slow.unlike_work |= rests_on_few_runs(slow, next.stages);
+  for (Finding& slow : suspects) slow.unlike_work |= may_be_unlike_work(now, slow, next.stages);
   if (now.has_past()) pool_standing(suspects);
   discount_old_flights(now, next, suspects);
   std::vector<Finding> in_links = explain(now, links);

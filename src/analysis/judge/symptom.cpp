@@ -177,9 +177,9 @@ void measure_speed(const Case& now, JobPast& past, Symptom& symptom) {
   const bool same_work = intake >= kFlatOut && busy.factor >= kFlatOut && is_as_busy_as_usual(now) &&
                          std::ranges::max(now.members, {}, &Member::busy).busy < kFlatOut;
 
-  // Smaller batches may keep the workers nearly as busy. Sources that wait as much as ever have read all that there
-  // was.
-  const bool reads_all = now.keeps_up && engaged.factor <= kNotable && is_as_busy_as_usual(now);
+  // Smaller batches may keep the workers nearly as busy. Sources that mostly wait, as ever, have read all there was.
+  const bool reads_all =
+      now.keeps_up && engagement(now) < kExplains && engaged.factor <= kNotable && is_as_busy_as_usual(now);
   const Ratio offered = symptom.told_results && reads_all && intake > 0 ? intake : kOne;
   Ratio slower = 0, rarer = 0, load = kOne;
   for (const auto& [name, slices] : {std::pair<std::string, std::vector<std::int64_t>*>("messages", &past.messages),
