@@ -17,6 +17,8 @@ if(NOT HOLDUP_SANITIZE)
            --min-right 100)
   add_test(NAME accuracy_random COMMAND accuracy --random 200 --failures
            --min-right 97.5 --max-wrong-machine 0 --max-false-none 0 --max-false-per-hour 4)
+  add_test(NAME accuracy_lookalikes COMMAND accuracy --random 40 --lookalikes --tell 50 --failures
+           --min-right 97 --max-wrong-machine 0 --max-false-none 0 --max-false-per-hour 12)
 
   # Jobs that were once judged wrongly: each must have no miss.
   function(flawless name)

@@ -25,6 +25,32 @@ bool shows_no_difference(const Report& finding) {
   return says(finding, {"takes 0.", "takes 1.0x", "gets 0.", "gets 1.0x", "stops for 0 "});
 }
 
+bool has_a_senseless_factor(const Report& finding) {
+  const std::string text = finding.value("text", "");
+  return std::ranges::any_of(std::array{"x longer", "x the "}, [&](const char* phrase) {
+    const std::size_t end = text.find(phrase);
+    return end != std::string::npos && end - text.find_last_not_of("0123456789", end - 1) > 4;
+  });
+}
+
+// What the advice about a finding says against the finding itself, or against another of the report's; or "".
+std::string fault_in_advice(const Report& finding, const Report& findings) {
+  const std::string advice = finding.value("advice", ""), host = finding.value("host", "");
+  const bool unsure = finding.value("machine_unsure", false);
+  if (finding.value("restart_helps", false) &&
+      (unsure || !finding.value("confirmed", true) || says(finding, {"restart will not help"})))
+    return "advises a restart that the finding does not bear out";
+  if (unsure && !host.empty() && advice.find(" " + host) != std::string::npos)
+    return "names the host of an unsure machine";
+  const auto is_left_alone = [&](const Report& other) {
+    const std::string kind = other.value("kind", "");
+    if (!other.contains("worker") || (kind != "slow_worker" && kind != "skew")) return false;
+    return advice.find(fmt::format("Leave {} alone", other.value("name", "worker " + other["worker"].dump()))) !=
+           std::string::npos;
+  };
+  return std::ranges::any_of(findings, is_left_alone) ? "leaves a culprit alone" : "";
+}
+
 }  // namespace
 
 bool Proofreader::backlog_grows(const Report& report) {
@@ -63,6 +89,12 @@ std::string Proofreader::read(const Report& report) {
     return beside("half of the workers missing");
   Report accused = verdict.value("others", Report::array());
   accused.insert(accused.end(), {verdict, verdict.value("second", Report::object())});
+  for (const Report& finding : accused) {
+    if (has_a_senseless_factor(finding))
+      return fmt::format("\"{}\" has a factor of thousands", finding.value("text", ""));
+    if (const std::string fault = fault_in_advice(finding, accused); !fault.empty())
+      return fmt::format("\"{}\" {}", finding.value("advice", ""), fault);
+  }
   const auto baseless = std::ranges::find_if(accused, shows_no_difference);
   return baseless == accused.end() ? "" : fmt::format("\"{}\" shows no difference", baseless->value("text", ""));
 }

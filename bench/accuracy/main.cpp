@@ -115,6 +115,7 @@ void add_grammars(CLI::App& app, grammar::Grammar& chosen, CLI::Option* jobs) {
       {tasks, "--tasks", "Draw jobs of tasks, whose partitions move among the workers"},
       {rescale, "--rescale", "Draw jobs that gain or lose workers"},
       {lasting, "--lasting", "Let each fault last for minutes"},
+      {lookalikes, "--lookalikes", "Let the work or the fault look like a slow machine"},
       {mixed, "--mixed", "Draw each job from one of all the grammars"}};
   std::vector<CLI::Option*> added;
   for (const auto& [grammar, flag, help] : kFlags) {

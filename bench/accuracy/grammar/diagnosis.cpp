@@ -62,6 +62,15 @@ Diagnosis diagnose(const Plan& plan, const Trouble& trouble) {
   const auto known = [&plan](const char* cause) {
     return plan.vitals ? Diagnosis{{cause}, false} : Diagnosis{{}, false};
   };
+  if (plan.element == Element::lookalike && plan.vitals && fault.effect == Effect::slow) {
+    Diagnosis diagnosis = of_lost_time(plan, fault);
+    // No restart helps where every host suffers, or where the core is as quick as ever in other operators.
+    const bool spares_operators = fault.op != Op::none && std::ranges::count_if(plan.roles, [&](const Role& role) {
+                                                            return (role.workers() & fault.workers).any();
+                                                          }) > 1;
+    if (fault.workers.count() > 1 || spares_operators) diagnosis.restart_helps = false;
+    return diagnosis;
+  }
   switch (fault.effect) {
     case Effect::slow:
     case Effect::pause:

@@ -176,6 +176,7 @@ bool tests_element(const Plan& plan, const TroubleKind& kind, const Trouble& tro
     case Element::idle_stage:
     case Element::rare_outputs:
     case Element::thin_partition:
+    case Element::lookalike:
       return (trouble.culprits & plan.singled_out).none();
     case Element::cold_worker:
       return slows && (fault.workers & plan.singled_out).any();

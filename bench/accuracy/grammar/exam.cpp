@@ -27,7 +27,8 @@ using Suits = std::function<bool(const TroubleKind&, const Trouble&)>;
 
 Chosen choose_trouble(const Plan& plan, const History& healthy, Random& random, const Suits& suits) {
   std::vector<const TroubleKind*> kinds;
-  for (const TroubleKind& kind : trouble_kinds()) kinds.insert(kinds.end(), kind.weight, &kind);
+  for (const TroubleKind& kind : plan.element == Element::lookalike ? lookalike_trouble_kinds() : trouble_kinds())
+    kinds.insert(kinds.end(), kind.weight, &kind);
   if (plan.element == Element::tasks || plan.element == Element::rescale) {
     for (const TroubleKind& kind : trouble_kinds_of_pools()) kinds.insert(kinds.end(), kind.weight, &kind);
   }

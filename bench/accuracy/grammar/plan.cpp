@@ -128,6 +128,19 @@ void add_warm_up(Plan& plan, Random& random) {
   plan.words.push_back(fmt::format("processes start {:.1f}x slower, and warm up", cold));
 }
 
+// One rank's runs come to have few records. Most of a run's time is the same whatever its size, so each costs more.
+void add_small_batches(Plan& plan, Random& random) {
+  const Role& role = plan.roles.front();
+  const WorkerSet rank = only(role.first + random.below(role.width));
+  const double records = random.scale(0.02, 0.3), time = random.between(0.5, 0.8);
+  const Nanos from = milliseconds(random.between(4000, 12'000));
+  plan.job.quirks.push_back({Effect::skew, rank, {}, role.op, records, from});
+  plan.job.quirks.push_back({Effect::slow, rank, {}, role.op, time / records, from});
+  plan.singled_out = rank;
+  plan.words.push_back(
+      fmt::format("a rank comes to take {:.0f}% of the time for {:.0f}% of the records", 100 * time, 100 * records));
+}
+
 // A morning or an evening.
 void ramp_input(Plan& plan, Nanos length, Random& random) {
   const double low = random.between(0.2, 0.35), high = 1.2;
@@ -166,6 +179,7 @@ void draw_structure(Plan& plan, Random& random) {
     case Element::phases:
     case Element::far_halves:
     case Element::one_message:
+    case Element::lookalike:
       return draw_rounds(plan, random);
     case Element::timers:
     case Element::thin_partition:
@@ -223,6 +237,7 @@ Plan draw_plan(Random& random, Element element) {
 
 void make_untidy(Plan& plan, Nanos length, Random& random) {
   if (plan.element == Element::crowd) add_noisy_hosts(plan, length, random);
+  if (plan.element == Element::lookalike && random.chance(0.5)) add_small_batches(plan, random);
   if (plan.element == Element::rescale) add_rescale(plan, random);
   if (random.chance(0.5)) add_unequal_machines(plan, random);
   if (random.chance(0.4)) add_uneven_keys(plan, random);

@@ -49,9 +49,10 @@ enum class Element : std::uint8_t {
   crowd,  // from here on, each is a grammar of its own
   tasks,
   rescale,
-  lasting
+  lasting,
+  lookalike
 };
-inline constexpr std::array<std::string_view, 28> kElementNames = {"",
+inline constexpr std::array<std::string_view, 29> kElementNames = {"",
                                                                    "pipeline",
                                                                    "stealing",
                                                                    "feedback",
@@ -78,7 +79,8 @@ inline constexpr std::array<std::string_view, 28> kElementNames = {"",
                                                                    "crowd",
                                                                    "tasks",
                                                                    "rescale",
-                                                                   "lasting"};
+                                                                   "lasting",
+                                                                   "lookalike"};
 constexpr bool is_fault(Element element) { return element >= Element::creeping && element <= Element::two_faults; }
 inline std::string element_name(Element element) {
   return std::string(kElementNames[static_cast<std::size_t>(element)]);

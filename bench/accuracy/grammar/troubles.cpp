@@ -392,6 +392,34 @@ Maybe scaled_down(const Target& at) {
   return trouble;
 }
 
+// Every host loses the same part of its cores, so no machine stands out and no code is dearer.
+template <Why why>
+Maybe on_all_hosts(const Target& at) {
+  Maybe trouble = slowed_by(why, at, Role{.width = layout_of(at).workers()}.workers());
+  if (trouble) trouble->culprits &= ~at.plan.singled_out;
+  return trouble;
+}
+
+Maybe collecting_for_seconds(const Target& at) {
+  if (!at.plan.vitals || !at.plan.managed) return std::nullopt;
+  return process_stops(at, Why::collector, milliseconds(at.random.between(2500, 4000)));
+}
+
+Maybe very_hot_key(const Target& at) {
+  Maybe trouble = at.plan.records && at.plan.job.step <= 200 * kMillisecond ? hot_key(at) : std::nullopt;
+  if (trouble) trouble->least = trouble->most = at.random.between(kMostTimes, 3 * kMostTimes);
+  return trouble;
+}
+
+constexpr TroubleKind kLookalikeTroubles[] = {
+    {"heavier-operator", straggling, Course::begins},
+    {"slow-thread", whole_thread, Course::begins},
+    {"all-cores-stolen", on_all_hosts<Why::steal>, Course::begins},
+    {"all-have-rivals", on_all_hosts<Why::rival>, Course::begins},
+    {"long-collections", collecting_for_seconds, Course::begins, 4},
+    {"very-hot-key", very_hot_key, Course::begins},
+};
+
 constexpr TroubleKind kTroublesOfPools[] = {
     {"hot-partition", in_one_partition<Effect::heavy>, Course::begins, 24},
     {"costly-partition", in_one_partition<Effect::costly>, Course::begins, 12},
@@ -441,6 +469,7 @@ constexpr TroubleKind kTroubles[] = {
 
 std::span<const TroubleKind> trouble_kinds() { return kTroubles; }
 std::span<const TroubleKind> trouble_kinds_of_pools() { return kTroublesOfPools; }
+std::span<const TroubleKind> lookalike_trouble_kinds() { return kLookalikeTroubles; }
 
 WorkerSet named_by(const Answer& answer, const Layout& layout) {
   const auto field = [&answer](const char* name) { return answer.contains(name) ? answer.at(name) : ""; };

@@ -105,6 +105,11 @@ class WorkTeller : Teller {
     const char* unit = !split_op(finding_.op).system.empty()  ? "call"
                        : evidence_.measure == "ns_per_record" ? "record"
                                                               : "run";
+    // So large a factor says only that the runs were unlike, as when one of them held a long pause.
+    if (const std::int64_t base = evidence_.like == 0 ? evidence_.past : evidence_.typical;
+        evidence_.value / kMostTimes > base)
+      return fmt::format("takes {} per {}, over {} times as long as {}", duration(evidence_.value / 1000), unit,
+                         kMostTimes, evidence_.like == 0 ? "it used to" : "elsewhere");
     if (evidence_.like == 0)
       return fmt::format("takes {} longer per {} than it used to", factor(evidence_.value, evidence_.past), unit);
     return fmt::format("takes {} longer per {} than {}", factor(evidence_.value, evidence_.typical), unit,
@@ -127,9 +132,9 @@ class WorkTeller : Teller {
           "keeps the workers of {} blocked for {}% of their time, though it takes records as fast as the rest",
           op_phrase(finding_.grew_in), evidence_.value);
     }
-    if (evidence_.typical <= 1) {
-      return fmt::format("gets {} {} a second, while most of {} get none", evidence_.value / 1000, evidence_.measure,
-                         the_others(evidence_.like));
+    if (evidence_.typical <= std::max<std::int64_t>(1, evidence_.value / kMostTimes)) {
+      return fmt::format("gets {} {} a second, while most of {} get {}", evidence_.value / 1000, evidence_.measure,
+                         the_others(evidence_.like), evidence_.typical <= 1 ? "none" : "next to none");
     }
     return fmt::format("gets {} the {} of {}", factor(evidence_.value, evidence_.typical), evidence_.measure,
                        the_others(evidence_.like));
