@@ -20,6 +20,16 @@ constexpr std::uint64_t kSpareDiskBytes = 64 * kMiB;
 
 std::string aside_name(const PinId& id) { return id.file_name() + kAsideSuffix; }
 
+// It may just have been copied from a backup. One bad file must not keep the peer from starting.
+std::uint64_t synced_size(store::File& file) {
+  try {
+    file.sync();
+  } catch (const Error& error) {
+    spdlog::warn("{}", error.what());
+  }
+  return file.size();
+}
+
 }  // namespace
 
 std::optional<Blob> PinReader::next() {
@@ -34,7 +44,7 @@ PinStore::PinStore(const std::filesystem::path& directory, std::uint64_t budget_
     : disk_(store::open_disk(directory)), budget_bytes_(budget_bytes), shelf_(budget_bytes) {
   for (const std::string& name : disk_->list()) {
     if (name == kUnfinished) disk_->remove(name);
-    if (const auto id = PinId::parse(name)) shelf_.put({*id, disk_->open(name)->size()});
+    if (const auto id = PinId::parse(name)) shelf_.put({*id, synced_size(*disk_->open(name))});
     const auto id = PinId::parse(name.substr(0, name.rfind('.')));
     if (!id || name != aside_name(*id)) continue;
     if (shelf_.pins().contains(*id)) {  // the list is in order, and that copy was made to replace this

@@ -150,7 +150,9 @@ struct ReportStore::Impl {
   Impl(Disk& given, Retention kept) : disk(given), retention(kept) {
     std::map<std::string, std::deque<Chunk>> groups;
     for (const FileName& name : adopt_files(disk, kReportFiles)) {
-      groups[name.group].push_back({static_cast<WindowId>(name.number), disk.open(name.text(kReportFiles))->size()});
+      const auto file = disk.open(name.text(kReportFiles));
+      file->sync();  // it may just have been copied from a backup
+      groups[name.group].push_back({static_cast<WindowId>(name.number), file->size()});
     }
     for (const FileName& name : adopt_files(disk, kGapFiles)) {
       std::deque<Chunk>& chunks = groups[name.group];

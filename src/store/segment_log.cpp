@@ -159,6 +159,7 @@ std::vector<std::uint64_t> SegmentLog::find_all(Disk& disk) {
 }
 
 SegmentLog::Recovered SegmentLog::recover() {
+  file_->sync();  // even a finished log may just have been copied from a backup
   std::vector<LogEntry> listed;
   try {
     const auto index = disk_.open(index_name(number_));
@@ -172,7 +173,6 @@ SegmentLog::Recovered SegmentLog::recover() {
     spdlog::warn("{}", error.what());
     if (!listed.empty()) return {std::move(listed)};  // each segment is checked when it is read
   }
-  file_->sync();
   Recovered found = search();
   if (!found.whole) {
     spdlog::warn("some of {} cannot be read, so it is kept and tried again", log_name(number_));

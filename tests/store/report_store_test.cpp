@@ -343,6 +343,16 @@ TEST_F(Reports, ThatAreDeferredAreServedAtOnceAndSyncedWithTheNext) {
   expect_whole("job");
 }
 
+TEST_F(Reports, ThatWereJustCopiedFromABackupAreSyncedBeforeTheyCount) {
+  store->append(reports("job", 1, 2000));
+  copy_without_syncing(disk);
+  reopen();
+  disk.restore(disk.image());
+  reopen();
+  EXPECT_EQ(range("job"), std::pair(1L, 2000L));
+  expect_whole("job");
+}
+
 TEST_F(Reports, RefusesANewerFormatByName) {
   disk.open("reports-v2-anything");
   EXPECT_THAT([&] { reopen(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("format version 2")));

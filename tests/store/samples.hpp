@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "store/report_store.hpp"
 #include "store/segment_store.hpp"
 
@@ -22,6 +24,15 @@ inline bool holds(SegmentStore& store, const SegmentStore::Item& item) {
   const bool listed = std::ranges::count(store.list(item.stream, item.header.slice).headers, item.header) == 1;
   const auto read = store.read(item.stream, item.header.slice, {&item.header.key, 1});
   return listed && read.size() == 1 && read[0].view() == item.bytes.view();
+}
+
+// Leaves every file as `cp` would.
+inline void copy_without_syncing(Disk& disk) {
+  for (const std::string& name : disk.list()) {
+    const Blob bytes = disk.open(name)->read(0, disk.open(name)->size());
+    disk.remove(name);
+    disk.open(name)->write(0, std::array{bytes.view()});
+  }
 }
 
 inline Published report(const std::string& job, WindowId window, std::size_t padding = 0) {

@@ -539,6 +539,16 @@ TEST_F(Segments, DoesNotListWhatALogFromABackupLacks) {
   }
 }
 
+TEST_F(Segments, ThatWereJustCopiedFromABackupAreSyncedBeforeTheyCount) {
+  ASSERT_EQ(append(1), Appended::synced);
+  reopen();  // which writes the index
+  copy_without_syncing(disk);
+  reopen();
+  disk.restore(disk.image());
+  reopen();
+  EXPECT_TRUE(holds(*store, item(1, 0)));
+}
+
 TEST_F(Segments, RefusesANewerFormatByName) {
   disk.open("segments-v3-log-000000000001");
   EXPECT_THAT([&] { reopen(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("format version 3")));
