@@ -21,13 +21,15 @@ store::Published first_from(Backend& backend, const std::string& job, WindowId w
   return std::move(found.front());
 }
 
+std::uint64_t new_lease_id() { return std::uint64_t{std::random_device()()} << 32U | std::random_device()(); }
+
 // Loads a bundle's slices in order, under a lease on those that are still to come.
 class LeasedSlices {
  public:
   LeasedSlices(Backend& backend, const std::string& job, WindowId last, peer::Purpose purpose,
                std::set<WorkerId> workers = {})
       : backend_(backend), purpose_(purpose), workers_(std::move(workers)) {
-    lease_ = {std::uint64_t{std::random_device()()} << 32U | std::random_device()(), job, 0, last, kLeaseTime};
+    lease_ = {new_lease_id(), job, 0, last, kLeaseTime};
   }
 
   // A window that went unreported was empty.
@@ -125,6 +127,15 @@ void write_from(Backend& backend, const std::string& job, Windows range, Keep ke
 
 void write_bundle(Backend& backend, const std::string& job, Windows range, Keep keep, traces::ByteSink sink) {
   write_from(backend, job, range, keep, {backend, job, range.to, peer::Purpose::pin}, {}, std::move(sink));
+}
+
+std::shared_ptr<void> lease_for_bundle(Backend& backend, const std::string& job, Windows range, Nanos time) {
+  const store::Published report = first_from(
+      backend, job, std::min(range.to, backend.reports().range(job).value_or(store::ReportStore::Range{}).last));
+  peer::Lease lease{new_lease_id(), job, range.from - analysis::kHorizonWindows, range.to, time};
+  backend.lease(lease, report);
+  lease.time = 0;
+  return {&backend, [&backend, lease, report](void* /*backend*/) { backend.lease(lease, report); }};
 }
 
 Shown shown_by(const Request& request) try {

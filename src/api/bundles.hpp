@@ -36,4 +36,7 @@ bool can_export(Backend& backend, const std::string& job, Windows range, SliceId
 // Nearly the earliest window in `range` from which the rest of it can be exported.
 std::optional<WindowId> first_replayable(Backend& backend, const std::string& job, Windows range);
 
+// Keeps the events that a bundle of the range needs from being retired, while the result lives and for so long at most.
+std::shared_ptr<void> lease_for_bundle(Backend& backend, const std::string& job, Windows range, Nanos time);
+
 }  // namespace holdup::api

@@ -5,11 +5,14 @@
 #include <algorithm>
 #include <cinttypes>
 #include <set>
+#include <utility>
 
 #include "base/hash.hpp"
 
 namespace holdup::api {
 namespace {
+
+constexpr std::uint64_t kPartForLatestPins = 16;
 
 std::vector<Pin> oldest_first(const PinSizes& pins) {
   std::vector<Pin> sorted;
@@ -19,14 +22,19 @@ std::vector<Pin> oldest_first(const PinSizes& pins) {
   return sorted;
 }
 
-std::vector<Pin> by_rank(const std::vector<PeerShelf>& peers) {
-  PinSizes all, depths;
+std::vector<Pin> newest_first(const std::vector<PeerShelf>& peers) {
+  PinSizes all;
   for (const PeerShelf& peer : peers) {
     all.insert(peer.shelf.pins().begin(), peer.shelf.pins().end());
     all.insert(peer.leaving.begin(), peer.leaving.end());
   }
   std::vector<Pin> pins = oldest_first(all);
   std::ranges::reverse(pins);
+  return pins;
+}
+
+std::vector<Pin> by_rank(std::vector<Pin> pins) {
+  PinSizes depths;
   std::map<std::uint64_t, std::uint64_t> job_bytes;
   for (const Pin& pin : pins) depths[pin.id] = job_bytes[pin.id.job_hash] += pin.bytes;
   std::ranges::stable_sort(pins, {}, [&](const Pin& pin) { return depths.at(pin.id); });
@@ -96,11 +104,17 @@ bool PinShelf::would_keep(const Pin& pin) const {
 }
 
 std::vector<PinCopy> plan_pin_copies(std::vector<PeerShelf> peers, const cluster::Redundancy& redundancy,
-                                     bool may_evict) {
+                                     bool is_away) {
   std::vector<PinCopy> plan;
   std::set<std::pair<const PeerShelf*, std::uint64_t>> full;  // peers with no room for a job's older pins
   std::set<PinId> so_far;
-  for (const Pin& pin : by_rank(peers)) {
+  const std::vector<Pin> pins = newest_first(peers);
+  PinSizes later_bytes;
+  for (std::uint64_t bytes = 0; const Pin& pin : pins) later_bytes[pin.id] = std::exchange(bytes, bytes + pin.bytes);
+  const auto may_evict = [&](const Pin& pin, const PinShelf& shelf) {
+    return !is_away || later_bytes.at(pin.id) <= shelf.budget_bytes() / kPartForLatestPins;
+  };
+  for (const Pin& pin : by_rank(pins)) {
     so_far.insert(pin.id);
     std::vector<PeerShelf*> sources, targets;
     std::vector<std::string> keepers;
@@ -109,7 +123,8 @@ std::vector<PinCopy> plan_pin_copies(std::vector<PeerShelf> peers, const cluster
       if (!peer.staying) continue;
       if (peer.shelf.covers(pin.id)) {
         keepers.push_back(peer.peer);
-      } else if (may_evict ? pin.bytes <= peer.shelf.budget_bytes() : peer.shelf.has_room_for(pin.bytes)) {
+      } else if (may_evict(pin, peer.shelf) ? pin.bytes <= peer.shelf.budget_bytes()
+                                            : peer.shelf.has_room_for(pin.bytes)) {
         targets.push_back(&peer);
       }
     }

@@ -70,8 +70,9 @@ struct PinCopy {
 
 // The copies that would put every pin on enough peers that stay, as far as those peers' quotas would keep it. Pins rank
 // by their bytes and those of their job's later ones, and a copy evicts only what ranks after it, so that copying comes
-// to an end. Peers that see the same shelves make the same plan. Unless it `may_evict`, a copy takes only free room.
+// to an end. Peers that see the same shelves make the same plan. While a peer `is_away`, its copies may
+// yet come back, so only the latest pins evict any: the newest, and those within a sixteenth of the quota.
 std::vector<PinCopy> plan_pin_copies(std::vector<PeerShelf> peers, const cluster::Redundancy& redundancy = {},
-                                     bool may_evict = true);
+                                     bool is_away = false);
 
 }  // namespace holdup::api

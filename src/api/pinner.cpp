@@ -35,7 +35,10 @@ constexpr int kReexaminingPart = 100;  // of the time, at most
 constexpr auto kLostAfter = 60s;
 // A pin that is leaving is past the quota, so it waits no longer than this for another peer to copy it.
 constexpr auto kLeaveWithin = 60s;
-constexpr auto kCopyTurn = 2s;  // after which new onsets come first again
+constexpr auto kCopyTurn = 2s;         // after which new onsets come first again
+constexpr std::size_t kLongQueue = 8;  // of onsets
+constexpr auto kLeasePeriod = 2s;
+constexpr Nanos kLongestQueueing = 600 * kSecond;
 constexpr std::uint64_t kBytesPerSecond = 100 * kMiB;
 // A fault begins a few windows before its verdict.
 constexpr WindowId kWindowsBefore = 5, kWindowsAfter = 2;
@@ -81,12 +84,15 @@ void Pinner::run(const std::stop_token& stop) {
   Clock::time_point listed_at, reexamine_at;
   Clock::time_point list_at = Clock::now(), all_there_at = Clock::now();
   while (!stop.stop_requested()) {
-    std::map<std::string, Progress> still_held;
     peer::Status status = backend_.status();
+    std::erase_if(progress, [&](const auto& each) {
+      return !status.serves(each.first) || !backend_.reports().range(each.first);
+    });
     for (const store::ReportStore::Range& job : backend_.reports().jobs()) {
-      if (has_quota && status.serves(job.job)) visit(job, still_held[job.job] = progress[job.job], status, stop);
+      if (!has_quota || !status.serves(job.job)) continue;
+      if (status.current && Clock::now() >= leased_at_ + kLeasePeriod) lease_waiting(progress, status);
+      visit(job, progress[job.job], status, stop);
     }
-    progress = std::move(still_held);
 
     const PinStore::Usage before = std::exchange(usage, store_.usage());
     bool changed = usage.damaged != before.damaged;
@@ -128,15 +134,30 @@ void Pinner::run(const std::stop_token& stop) {
   }
 }
 
+void Pinner::lease_waiting(std::map<std::string, Progress>& progress, const peer::Status& status) try {
+  leased_at_ = Clock::now();
+  const peer::Status among_keepers = with_quotas(status);
+  std::map<std::string, Windows> waiting;
+  for (const store::ReportStore::Range& job : backend_.reports().jobs()) {
+    if (!status.serves(job.job)) continue;
+    const std::optional<Incident> incident = next_incident(job, progress[job.job], status);
+    if (incident && is_keeper(among_keepers, job.job, incident->windows.from) &&
+        !holds(job.job, {incident->windows.from, incident->windows.from}))
+      waiting[job.job] = plan(*incident, false).windows;
+  }
+  if (waiting.size() < kLongQueue) return;
+  for (const auto& [job, windows] : waiting) {
+    if (!progress[job].lease) progress[job].lease = lease_for_bundle(backend_, job, windows, kLongestQueueing);
+  }
+} catch (const Error& error) {
+  spdlog::warn("cannot lease the events of incidents: {}", error.what());
+}
+
 // Deals with one onset at most, so that jobs take turns.
 void Pinner::visit(const store::ReportStore::Range& job, Progress& progress, peer::Status& status,
                    const std::stop_token& stop) {
   if (!status.current || stop.stop_requested()) return;
-  if (progress.next == 0) {  // after a restart, older onsets are past saving
-    progress.next = std::max(job.first, window_at(status.time - status.retained) - analysis::kHorizonWindows);
-    progress.revisits_through = job.last;
-  }
-  const std::optional<Incident> incident = first_incident(job, progress.next);
+  const std::optional<Incident> incident = next_incident(job, progress, status);
   if (!incident) return;
 
   const WindowId onset = incident->windows.from;
@@ -171,6 +192,7 @@ void Pinner::visit(const store::ReportStore::Range& job, Progress& progress, pee
   }
   progress.next = planned.windows.to + 1;
   progress.tries = 0;
+  progress.lease.reset();
 }
 
 Pinner::Need Pinner::need_of(const std::string& job, WindowId onset, const Plan& planned,
@@ -265,10 +287,15 @@ Pinner::Plan Pinner::plan(const Incident& incident, bool smallest) const {
   return {{onset - before, onset}, Keep::asked_slices};
 }
 
-std::optional<Incident> Pinner::first_incident(const store::ReportStore::Range& job, WindowId from) {
+std::optional<Incident> Pinner::next_incident(const store::ReportStore::Range& job, Progress& progress,
+                                              const peer::Status& status) {
+  if (progress.next == 0) {  // after a restart, older onsets are past saving
+    progress.next = std::max(job.first, window_at(status.time - status.retained) - analysis::kHorizonWindows);
+    progress.revisits_through = job.last;
+  }
   std::optional<Incident> incident;
   index_.read(job.job, job.first, 0ms,
-              [&](const IncidentLog& history) { incident = history.first_incident_from(from); });
+              [&](const IncidentLog& history) { incident = history.first_incident_from(progress.next); });
   return incident;
 }
 
@@ -303,7 +330,7 @@ bool Pinner::copy_missing(const peer::Status& status, Copying copying, const std
   std::vector<PinCopy> plan = failure.empty() ? plan_pin_copies(shelves_, status.redundancy) : std::vector<PinCopy>();
   const bool doubled = plan.empty();
   if (!doubled && !std::ranges::all_of(status.peers, &peer::PeerState::live))
-    plan = plan_pin_copies(shelves_, status.redundancy, /*may_evict=*/false);
+    plan = plan_pin_copies(shelves_, status.redundancy, /*is_away=*/true);
   const bool all_listed = failure.empty() && !stop.stop_requested();
   const Clock::time_point deadline = Clock::now() + kCopyTurn;
   for (const PinCopy& copy : plan) {

@@ -23,7 +23,7 @@ namespace holdup::api {
 // have copied it, or would not keep it, and the ledger has retired it.
 //
 // A needless copy would evict a pin for good. So a peer that comes late to an onset, as after a restart, first looks at
-// the others' shelves, and while a peer is away, its pins are copied only into free room.
+// the others' shelves, and while a peer is away, its older pins are copied only into free room.
 class Pinner {
  public:
   Pinner(Backend& backend, Index& index, PinStore& store, std::optional<wire::Credentials> credentials);
@@ -43,6 +43,7 @@ class Pinner {
     WindowId next = 0;              // onsets before this have been dealt with
     int tries = 0;                  // at the next onset
     WindowId revisits_through = 0;  // the job's last report when this boot first saw it
+    std::shared_ptr<void> lease;    // on the events of the next onset, while that waits its turn
   };
   // An onset that other peers are to pin, or whose events were out of reach.
   struct Awaited {
@@ -54,6 +55,10 @@ class Pinner {
   };
 
   void run(const std::stop_token& stop);
+  // If many onsets wait for this peer, leases their events, which could be retired before their turn.
+  void lease_waiting(std::map<std::string, Progress>& progress, const peer::Status& status);
+  std::optional<Incident> next_incident(const store::ReportStore::Range& job, Progress& progress,
+                                        const peer::Status& status);
   void visit(const store::ReportStore::Range& job, Progress& progress, peer::Status& status,
              const std::stop_token& stop);
   // Without the peers that keep no pins.
@@ -75,7 +80,6 @@ class Pinner {
   void retire_leaving(bool all_listed, const cluster::Redundancy& redundancy);
   // From any peer whose copy is sound. Returns why it could not.
   std::string make_copy(const PinCopy& copy, const std::stop_token& stop);
-  std::optional<Incident> first_incident(const store::ReportStore::Range& job, WindowId from);
   // Returns what was kept, and how long that took, in words.
   std::string pin(PinId id, const std::function<void(const traces::ByteSink&)>& write, const std::stop_token& stop);
   void sleep_until(std::chrono::steady_clock::time_point time, const std::stop_token& stop);
@@ -87,7 +91,7 @@ class Pinner {
   std::atomic<std::uint64_t> failures_ = 0;
   std::vector<PeerShelf> shelves_;  // as last listed
   std::map<PinId, std::chrono::steady_clock::time_point> leaving_since_;
-  std::chrono::steady_clock::time_point shelves_at_, started_at_ = std::chrono::steady_clock::now();
+  std::chrono::steady_clock::time_point leased_at_, shelves_at_, started_at_ = std::chrono::steady_clock::now();
   bool may_lack_copies_ = false;  // of a pin since the last listing, as its keepers have not written just the same
   std::vector<Awaited> awaited_;
   std::chrono::steady_clock::time_point set_aside_at_;  // when a pin last was

@@ -460,10 +460,11 @@ TEST_F(FullShelf, DoesNotPinAgainAfterARestartWhatPeersThatAreNotReadyYetHave) {
   EXPECT_EQ(full.json("/api/v1/pins")["pins"][0]["name"], older.filename().string());
 }
 
-TEST(PinCopies, EvictNothingWhileAShelfIsUnknown) {
+TEST(PinCopies, OnlyTheLatestEvictAnyWhileAPeerIsAway) {
   const std::vector peers{shelf_of("a", {{1, 1}, {2, 2}}, true, 200), shelf_of("b", {{1, 1}, {3, 3}}, true, 200)};
   EXPECT_EQ(plan_pin_copies(peers).size(), 2);
-  EXPECT_THAT(plan_pin_copies(peers, {}, /*may_evict=*/false), IsEmpty());
+  const std::vector<PinCopy> plan = plan_pin_copies(peers, {}, /*is_away=*/true);
+  EXPECT_TRUE(plan.size() == 1 && plan[0].pin.id.from == 3);
 }
 
 TEST(Pinner, AWidePinIsCopiedToAKeeperThatWroteANarrowOne) {
@@ -489,6 +490,31 @@ TEST(Pinner, StepsInForKeepersThatHaveDied) {
   ASSERT_TRUE(eventually([&] { return pins_on(survivor) == 1; }));  // so it has passed the first job's onset
   introduce_all({&survivor});
   EXPECT_TRUE(eventually([&] { return pins_on(survivor) == 2; }));
+}
+
+TEST(Pinner, LeasesTheEventsOfOnsetsThatWaitTheirTurn) {
+  constexpr std::size_t kJobs = 20;
+  std::atomic<bool> slow = true;
+  TestPeer peer{kGiB};
+  peer.restart([&] {
+    peer.backend.segments_of = [&](SliceId) {
+      if (slow) std::this_thread::sleep_for(std::chrono::milliseconds(10));
+      return std::vector<Blob>();
+    };
+    for (std::size_t job = 0; job < kJobs; ++job) peer.publish(std::to_string(job), "......33333.....");
+  });
+  const auto leased_jobs = [&] {
+    std::map<std::uint64_t, peer::Lease> latest;
+    for (const peer::Lease& lease : peer.backend.leases()) latest[lease.id] = lease;
+    std::set<std::string> jobs;
+    for (const auto& [id, lease] : latest) {
+      if (lease.time > 0) jobs.insert(lease.job);
+    }
+    return jobs.size();
+  };
+  EXPECT_TRUE(eventually([&] { return leased_jobs() > kJobs / 2; }));
+  slow = false;
+  EXPECT_TRUE(eventually([&] { return pins_on(peer) == kJobs && leased_jobs() == 0; }));
 }
 
 TEST(Pinner, TriesAgainAfterAnOutage) {
