@@ -72,12 +72,23 @@ void require_quorum_of_logs(const std::vector<Candidate>& ranked) {
   }
 }
 
+// While the ledger grows to five, or two members rejoin, etcd has three voters, and any two can elect each other. If
+// it has more after all, two that are started elect nobody, so three are started only once that has been tried.
+std::size_t quorum_to_try(const std::vector<Candidate>& ranked, int attempt) {
+  const auto is_joining = [](const Candidate& member) {
+    return member.home != 0 && (member.log.index == 0 || member.log.unpromoted);
+  };
+  const bool may_have_three_voters = ranked.size() - std::ranges::count_if(ranked, is_joining) <= kLeastMembers;
+  const bool is_risky = may_have_three_voters && merit(ranked[1]) != merit(ranked[0]);
+  return majority_of(is_risky && attempt < 2 * kTriesWithLatest ? kLeastMembers : ranked.size());
+}
+
 // Every other attempt starts the best quorum, with any further logs that are as late. The attempts in between take
 // turns among the other quorums that have a latest log.
 std::vector<Order> plan_resuming(const std::vector<Candidate>& ranked, int attempt) {
   using Places = unsigned;  // a bit for each
   const auto first_so_many = [](auto count) -> Places { return (1U << static_cast<unsigned>(count)) - 1; };
-  const std::size_t quorum = majority_of(ranked.size());
+  const std::size_t quorum = quorum_to_try(ranked, attempt);
   const Places latest = first_so_many(std::ranges::count(ranked, merit(ranked.front()), merit));
   const Places usable = first_so_many(std::ranges::count_if(ranked, &LogEnd::usable, &Candidate::log));
   Places started = latest | first_so_many(quorum);

@@ -133,6 +133,15 @@ TEST(Recovery, OfFiveNoThreeStartedMembersCanElectWithoutTheLatestLog) {
   }
 }
 
+// etcd may still have three voters, of which the two with older logs could elect each other.
+TEST(Recovery, OfFiveThatWereStillGrowingTheLatestLogFirstStartsWithOneOther) {
+  std::vector<Candidate> members = five({log_to(2, 9), log_to(2, 8), log_to(2, 3), kEmpty, kEmpty});
+  for (Candidate& member : members) member.home = members.front().log.ledger;
+  EXPECT_THAT(plan_recovery(members, 0), ElementsAre(resume, resume, stay, stay, stay));
+  EXPECT_THAT(plan_recovery(members, 1), ElementsAre(resume, stay, resume, stay, stay));
+  EXPECT_THAT(plan_recovery(members, 4), ElementsAre(resume, resume, resume, stay, stay));
+}
+
 TEST(Recovery, OfFiveEveryQuorumWithTheLatestLogGetsItsTurn) {
   std::set<std::vector<Order>> plans;
   for (int attempt = 0; attempt < 10; ++attempt)
