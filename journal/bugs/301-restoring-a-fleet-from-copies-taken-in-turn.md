@@ -10,4 +10,4 @@ A peer with no zone that is given up while it runs now counts again without a re
 
 **What is left.** Reports that were published after the ledger's latest copy are kept on the disk but not served, since the ledger publishes those windows again.
 
-**Test.** `test_peers_that_were_copied_after_the_members_keep_their_events` now deletes nothing.
+**Tests.** `FleetHistory.IsRestoredFromCopiesThatWereTakenInTurn`. `test_peers_that_were_copied_after_the_members_keep_their_events` now deletes nothing.

@@ -7,4 +7,4 @@
 **Fix.** 407's fix ends new digests with no body. For old ones, and for earlier reports, it is enough that the peers which did not answer, or began with empty disks, are too few to have had all the copies.
 A digest must also be old enough to have aged out, so a recent report is still awaited.
 
-**Tests.** `FleetHistory.AJobThatHasAgedOutKeepsNoPeerUnreadyBesideADeadOne` and `ADigestWhoseBodyHasAgedOutStopsNothingBesideADeadPeer`.
+**Tests.** `HistoryOfFewJobs.AJobThatHasAgedOutKeepsNoPeerUnreadyBesideADeadOne` and `FleetHistory.ADigestWhoseBodyHasAgedOutStopsNothingBesideADeadPeer`.

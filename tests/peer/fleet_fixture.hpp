@@ -13,7 +13,7 @@ class Fleet : public testing::Test {
  protected:
   static constexpr int kJobs = 4;
 
-  Fleet() {
+  explicit Fleet(std::size_t fleet_above = kJobs - 1) : fleet_above(fleet_above) {
     for (const char* address : {"a", "b", "c", "d", "e"}) add_peer(address);
     EXPECT_TRUE(within(10, [&] { return healthy(); }));
     for (int i = 0; i < kJobs; ++i) {
@@ -25,7 +25,8 @@ class Fleet : public testing::Test {
   }
 
   void add_peer(const wire::Address& address) {
-    peers.try_emplace(address, stage, address, sim::Machine::Settings{.fleet_above = kJobs - 1}).first->second.start();
+    peers.try_emplace(address, stage, address, sim::Machine::Settings{.fleet_above = fleet_above})
+        .first->second.start();
   }
   bool within(int seconds, const std::function<bool()>& holds) {
     for (int tenths = 0; tenths < 10 * seconds && !holds(); ++tenths) stage.world.run_for(kSecond / 10);
@@ -58,6 +59,7 @@ class Fleet : public testing::Test {
     oracle.check_reports();
   }
 
+  const std::size_t fleet_above;
   sim::Stage stage{1, std::getenv("HOLDUP_NARRATE") != nullptr};
   sim::Oracle oracle{stage};
   std::map<wire::Address, sim::Machine> peers;

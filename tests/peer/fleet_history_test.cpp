@@ -1,11 +1,14 @@
 // A fleet's reports outlast give-ups, restores and a job's long rest.
 #include "peer/fleet_fixture.hpp"
+#include "peer/lineage.hpp"
 
 namespace holdup::peer {
 namespace {
 
 class FleetHistory : public Fleet {
  protected:
+  explicit FleetHistory(std::size_t most_jobs = kJobs - 1) : Fleet(most_jobs) {}
+
   void restart_all() {
     for (auto& [address, peer] : peers) peer.kill();
     for (auto& [address, peer] : peers) peer.start();
@@ -101,6 +104,39 @@ TEST_F(FleetHistory, AReportThatIsLostCostsNoneBeforeIt) {
   }
 }
 
+TEST_F(FleetHistory, IsRestoredFromCopiesThatWereTakenInTurn) {
+  std::map<wire::Address, sim::Disk::Image> copies;
+  sim::LedgerServer ledger;
+  for (auto& [address, peer] : peers) {
+    copies[address] = peer.disk.image();
+    if (address == "c") ledger = stage.ledger;
+    stage.world.run_for(7 * kSecond);
+  }
+  sources.clear();
+  for (auto& [address, peer] : peers) peer.kill();
+  stage.world.run_for(10 * kSecond);
+  for (auto& [address, peer] : peers) peer.disk.restore(copies.at(address));
+  ledger.observer = nullptr;  // windows are published again
+  stage.ledger = ledger;
+  restart_all();
+  stage.world.run_for(30 * kSecond);
+  EXPECT_THAT(peers.at("e").status()->why_not_ready, testing::HasSubstr("has lost writes"));
+  give_up("e");
+  ASSERT_TRUE(within(60, [&] { return healthy(); }));
+  stage.world.run_for(90 * kSecond);  // the jobs expire
+
+  for (const JobState& job : peers.at("a").boot()->node.status().jobs) {
+    const auto held_by = [&](const wire::Address& peer) {
+      return peers.at(peer).boot()->reports.read(job.job, 0, SIZE_MAX);
+    };
+    const std::vector<store::Published> held = held_by(keepers(job.job).front());
+    EXPECT_EQ(held.front().window, oracle.reports(job.job).begin()->first);
+    EXPECT_EQ(held.back().window, job.published);
+    EXPECT_TRUE(std::ranges::adjacent_find(held, std::not_fn(follows_on)) == held.end()) << job.job;
+    for (const wire::Address& peer : keepers(job.job)) EXPECT_TRUE(pack(held_by(peer)) == pack(held)) << peer;
+  }
+}
+
 TEST_F(FleetHistory, AJobGoesOnFromItsLastReportAfterAllHaveAgedOut) {
   const WindowId last = end_and_age_out("job0");
   restart_all();
@@ -110,9 +146,14 @@ TEST_F(FleetHistory, AJobGoesOnFromItsLastReportAfterAllHaveAgedOut) {
               testing::Not(testing::HasSubstr(R"("previous":"")")));
 }
 
-TEST_F(FleetHistory, AJobThatHasAgedOutKeepsNoPeerUnreadyBesideADeadOne) {
+class HistoryOfFewJobs : public FleetHistory {
+ protected:
+  HistoryOfFewJobs() : FleetHistory(kJobs) {}
+};
+
+TEST_F(HistoryOfFewJobs, AJobThatHasAgedOutKeepsNoPeerUnreadyBesideADeadOne) {
   end_and_age_out("job0");
-  lose(keepers("job0").front());
+  lose("e");
   stage.world.run_for(15 * kSecond);
   restart_all();
   EXPECT_TRUE(within(20, [&] { return the_rest_are_ready(); }));

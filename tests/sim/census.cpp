@@ -25,6 +25,14 @@ void Census::observe() {
   for (const Machine* machine : cluster_.members()) {
     if (machine->boot() == nullptr) continue;
     const store::SegmentStore::Usage usage = machine->boot()->segments.usage();
+    const store::SegmentStore::Usage before = std::exchange(disks_[machine].usage, usage);
+    const auto is_smaller = [&](const Machine* other) {
+      return disks_[other].usage.room_bytes() < usage.room_bytes() / 5 * 4;
+    };
+    if (before.allowed_bytes == usage.allowed_bytes && before.live_bytes > usage.live_bytes + usage.allowed_bytes / 4 &&
+        usage.live_bytes < usage.allowed_bytes / 2 && !machine->draining &&
+        std::ranges::count_if(cluster_.members(), is_smaller) == 1)
+      throw Violation(fmt::format("promise of copies: one small peer has cut the history on {}", machine->address));
     if (usage.refused_bytes > 0 || usage.live_bytes > usage.allowed_bytes / 3 * 2)
       disks_[machine].short_at = cluster_.stage.world.now();
   }
@@ -38,8 +46,10 @@ void Census::follow_ledger() {
   for (const Machine* machine : cluster_.members()) {
     const auto record = contents.find(cluster::keys::retired_reports(machine->address));
     if (record == contents.end()) continue;
-    for (const auto& [job, floor] : unpack<store::ReportStore::Surplus>(*record->second.value))
+    for (const auto& [job, floor] : unpack<store::ReportStore::Surplus>(*record->second.value)) {
       disks_[machine].reports_retired[job] = std::max(disks_[machine].reports_retired[job], floor);
+      reports_retired_[job] = std::max(reports_retired_[job], floor);
+    }
   }
   const auto record = contents.find(cluster::keys::kRetention);
   if (record == contents.end() || std::exchange(revision_, record->second.revision) == record->second.revision) return;
@@ -172,14 +182,28 @@ void Census::check_servers(const std::vector<Machine*>& among) const {
   }
 }
 
+store::ReportStore::Surplus Census::excused_reports(const Machine& machine) const {
+  store::ReportStore::Surplus excused = reports_retired_;
+  const WindowId too_old = window_at(cluster_.stage.world.now()) - machine.settings.reports.windows;
+  for (auto& [job, floor] : excused) {
+    for (const Machine* other : cluster_.members()) {
+      const auto held = other->boot() == nullptr ? std::nullopt : other->boot()->reports.range(job);
+      if (held) floor = std::min(floor, std::max(held->first, too_old));
+    }
+  }
+  return excused;
+}
+
 void Census::check_reports(const Machine& machine, bool may_lag) const {
   if (machine.boot() == nullptr || machine.settings.reports.bytes < Machine::Settings{}.reports.bytes) return;
   const bool has_room = machine.has_room_for_reports();
+  store::ReportStore::Surplus excused = excused_reports(machine);
   const bool current = !may_lag || (machine.status() && machine.status()->current);
   for (const Job& job : cluster_.jobs) {
     if (!cluster_.oracle.serves(machine, job.name)) continue;
     const auto held = machine.boot()->reports.range(job.name).value_or(store::ReportStore::Range{});
     for (const auto& [window, report] : cluster_.oracle.reports(job.name)) {
+      if (window < excused[job.name]) continue;
       const Nanos within =
           &machine == slowed && window > held.last && held.last != 0 ? kSavedOnASlowDiskWithin : kSavedWithin;
       if (((has_room && window < held.first) || (current && window > held.last)) &&

@@ -11,13 +11,16 @@ class Census {
  public:
   explicit Census(Cluster& cluster) : cluster_(cluster) {}
 
-  // Call every tick. Nothing that was retired comes back, a floor rises only while two peers are short of room, and no
-  // peer deletes segments or reports that the ledger has not retired.
+  // Call every tick. Nothing that was retired comes back, a floor rises only while two peers are short of room, and not
+  // for one small peer's sake. No peer deletes segments or reports that the ledger has not retired.
   void observe();
   // Every segment that is not retired has enough copies, and every report on each disk with room for it.
   void check_healthy() const;
   // The peers that stay have all of this one's segments that are not retired often enough, and its reports.
   void check_drained(const Machine& leaving, const std::vector<Machine*>& staying) const;
+  // The reports that it may lack, whatever its room: those that some peer has had retired, as far as they are past its
+  // own limit of age, or no other member has them to give.
+  store::ReportStore::Surplus excused_reports(const Machine& machine) const;
   // The machine's disk has been replaced.
   void forget(const Machine& machine) { disks_[&machine] = {disks_[&machine].short_at}; }
 
@@ -31,6 +34,7 @@ class Census {
     store::Floors shed;  // the highest that the ledger has had for it
     std::set<std::pair<StreamId, SliceId>> slices;
     std::map<std::string, WindowId> first_reports, reports_retired;
+    store::SegmentStore::Usage usage;  // as last seen
   };
 
   void follow_ledger();
@@ -50,6 +54,7 @@ class Census {
   cluster::Retention retention_;
   ledger::Revision revision_ = 0;  // of that record
   std::map<const Machine*, Seen> disks_;
+  store::ReportStore::Surplus reports_retired_;  // by any peer
   int ticks_ = 0;
 };
 

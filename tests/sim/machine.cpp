@@ -26,7 +26,7 @@ peer::Node::Options options_of(const Machine& machine) {
 
 Machine::Boot::Boot(Stage& stage, Machine& machine)
     : loop(stage.world),
-      segments(machine.disk, machine.settings.segment_bytes),
+      segments(machine.disk, machine.settings.segment_bytes, machine.settings.segment_memory),
       reports(machine.disk, machine.settings.reports),
       network(stage.fabric, loop, machine.address),
       router(network),

@@ -16,6 +16,7 @@ class Machine {
     MemoryBudget memory;
     std::size_t fleet_above = peer::Node::kFleetAbove;
     std::optional<std::uint64_t> least_shed_weight;
+    store::SegmentStore::Memory segment_memory;
   };
 
   // What it keeps through all its boots.

@@ -147,7 +147,7 @@ void Oracle::excuse_reports(const std::vector<Machine*>& lost, const std::vector
   }
 }
 
-bool Oracle::check_archive(const Machine& machine, bool may_be_full) const try {
+bool Oracle::check_archive(const Machine& machine, bool may_be_full, store::ReportStore::Surplus retired) const try {
   bool whole = !keeping_.is_moving();
   for (const auto& [name, job] : jobs_) {
     const auto held = machine.boot()->reports.read(name, 0, job.reports.size() + 1);
@@ -155,9 +155,10 @@ bool Oracle::check_archive(const Machine& machine, bool may_be_full) const try {
       whole = whole && held.empty();
       continue;
     }
-    auto expected = job.reports.upper_bound(job.excused_through);
+    const WindowId excused_through = std::max(job.excused_through, retired[name] - 1);
+    auto expected = job.reports.upper_bound(excused_through);
     const bool evicts = may_be_full && !machine.has_room_for_reports();
-    if (!held.empty() && (held.front().window <= job.excused_through || evicts))
+    if (!held.empty() && (held.front().window <= excused_through || evicts))
       expected = job.reports.find(held.front().window);
     for (const store::Published& report : held) {
       require(expected != job.reports.end() && pack(report) == pack(expected->second.published), name, report.window,

@@ -34,8 +34,8 @@ class Oracle {
   // If reports are on the `lost` machines alone, a job's history may resume after them. All must be running.
   void excuse_reports(const std::vector<Machine*>& lost, const std::vector<Machine*>& survivors);
   // It holds the published bytes, from the first report on, with no gap. False if it is still fetching some, or has
-  // those of a job that it does not serve.
-  bool check_archive(const Machine& machine, bool may_be_full = false) const;
+  // those of a job that it does not serve. It may lack the reports that are `retired`.
+  bool check_archive(const Machine& machine, bool may_be_full = false, store::ReportStore::Surplus retired = {}) const;
   // The invariants of membership, and that every report replays to the same bytes.
   void check_reports() const;
   // Where there is one launch, no peer restarts and no source is later than the grace: no events are refused, but those

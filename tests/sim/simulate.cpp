@@ -1,6 +1,6 @@
 // simulate FIRST COUNT: runs a whole cluster from each of these seeds, and prints those that fail.
 // simulate SEED: tells the story of one.
-// With --lives before those, workers and launches come and go much more often. With --upkeep, the runs are the ones of
+// With --lives before those, workers and launches come and go much more often. With --upkeep or --chores, see
 // upkeep.hpp. With --elastic, jobs declare no workers, and most have a coordinator. With --placed and
 // --placed-upkeep, the cluster has zones, tolerates two failures or splits its jobs, and peers fail together. With
 // --fleet before all else, there are more jobs, and few are enough to make the cluster a fleet (cluster/keeping.hpp).
@@ -242,21 +242,20 @@ bool passes(decltype(play_faults)& play, std::uint64_t seed, bool narrated, bool
 int main(int argc, char** argv) {
   std::span<char*> arguments(argv + 1, argv + argc);
   const std::map<std::string_view, decltype(&holdup::sim::play_faults)> kinds{
-      {"--upkeep", holdup::sim::play_upkeep},
-      {"--lives", holdup::sim::play_lives},
-      {"--overload", holdup::sim::play_overload},
-      {"--placed", holdup::sim::play_placed},
-      {"--placed-upkeep", holdup::sim::play_placed_upkeep},
+      {"--upkeep", holdup::sim::play_upkeep},  {"--chores", holdup::sim::play_chores},
+      {"--lives", holdup::sim::play_lives},    {"--overload", holdup::sim::play_overload},
+      {"--placed", holdup::sim::play_placed},  {"--placed-upkeep", holdup::sim::play_placed_upkeep},
       {"--elastic", holdup::sim::play_elastic}};
   holdup::sim::Stage::of_fleets = !arguments.empty() && arguments.front() == std::string_view("--fleet");
   if (holdup::sim::Stage::of_fleets) arguments = arguments.subspan(1);
   const auto kind = arguments.empty() ? kinds.end() : kinds.find(arguments.front());
   if (kind != kinds.end()) arguments = arguments.subspan(1);
   if (arguments.empty() || arguments.size() > 2) {
-    fmt::print(stderr,
-               "usage: simulate [--fleet] [--upkeep|--lives|--elastic|--overload|--placed|--placed-upkeep] FIRST "
-               "COUNT, or a SEED "
-               "in place of those two\n");
+    fmt::print(
+        stderr,
+        "usage: simulate [--fleet] [--upkeep|--chores|--lives|--elastic|--overload|--placed|--placed-upkeep] FIRST "
+        "COUNT, or a SEED "
+        "in place of those two\n");
     return 2;
   }
   const bool narrated = arguments.size() == 1;

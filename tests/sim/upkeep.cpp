@@ -19,6 +19,7 @@ constexpr Nanos kSlowDisk = 600 * kMillisecond, kSlowFor = 12 * kSecond;
 constexpr Nanos kReadAgainWithin = 15 * kSecond;
 constexpr std::size_t kMostMachines = 9;
 constexpr std::uint64_t kFewReportBytes = 16 * kKiB;
+constexpr WindowId kFewReportWindows = 25;
 
 class Upkeep {
  public:
@@ -54,6 +55,33 @@ class Upkeep {
                                           &Upkeep::damage_reports,
                                           &Upkeep::fail_reads,
                                           &Upkeep::export_slowly};
+    return take_some_of(steps);
+  }
+
+  std::uint64_t play_chores() {
+    Machine::Settings& usual = cluster_.settings;
+    usual.segment_bytes = 2 * tight_bytes_;
+    if (random_.one_in(2)) usual.reports.windows = kFewReportWindows;
+    Machine::Settings odd = usual;
+    if (random_.one_in(2)) {
+      odd.segment_bytes = tight_bytes_;
+    } else {
+      odd.segment_memory.max_segments = tight_bytes_ / store::kBlockBytes;
+    }
+    const Machine* small = &any_machine();
+    for (Machine* machine : cluster_.members()) restart(*machine, machine == small ? odd : usual);
+    await_healthy();
+    for (Job& job : cluster_.jobs) {
+      job.buffer_bytes = 64 * kMiB;
+      job.begin_run();
+    }
+    pass(random_.between(15, 60) * kSecond);
+    return take_some_of({&Upkeep::restart_in_turn, &Upkeep::replace_at_a_new_address, &Upkeep::give_up_keepers,
+                         &Upkeep::rest_a_job, &Upkeep::replace_disk, &Upkeep::drain});
+  }
+
+ private:
+  std::uint64_t take_some_of(const std::vector<void (Upkeep::*)()>& steps) {
     for (std::int64_t left = random_.between(1, 4); left > 0; --left) {
       (this->*random_.pick(steps))();
       await_healthy();
@@ -64,14 +92,13 @@ class Upkeep {
           [&] { return std::ranges::all_of(cluster_.jobs, &Job::done) && cluster_.oracle.caught_up(); });
     await("every peer to have every report", [&] {
       return std::ranges::all_of(cluster_.members(), [&](const Machine* machine) {
-        return cluster_.oracle.check_archive(*machine, /*may_be_full=*/true);
+        return cluster_.oracle.check_archive(*machine, /*may_be_full=*/true, census_.excused_reports(*machine));
       });
     });
     cluster_.oracle.check_reports();
     return random_.next();
   }
 
- private:
   void pass(Nanos duration) {
     for (const Nanos end = stage_.world.now() + duration; stage_.world.now() < end;) {
       if (stage_.world.now() < slow_until_) slowed_->boot()->loop.hang_disk_for(kSlowDisk);
@@ -202,6 +229,87 @@ class Upkeep {
       await_healthy();
     }
     replace_disks();
+  }
+
+  // Each answers pings for a while before it has read the ledger.
+  void restart_in_turn() {
+    for (Machine* machine : cluster_.members()) {
+      stage_.fabric.cut(machine->address, LedgerServer::kAddress);
+      restart(*machine, machine->settings);
+      pass(random_.between(0, 3000) * kMillisecond);
+      stage_.fabric.mend(machine->address, LedgerServer::kAddress);
+      await_healthy();
+    }
+  }
+
+  void replace_at_a_new_address() {
+    if (cluster_.machines.size() == kMostMachines) return;
+    Machine& dead = any_machine();
+    const bool rests = random_.one_in(2);
+    if (rests) end_jobs(cluster_.jobs.size());
+    dead.kill();
+    pass(random_.between(10, rests ? 120 : 30) * kSecond);
+    cluster_.add_machine();
+    order_until(peer::Order::remove, dead, [&] { return record(dead).duty == cluster::Duty::removed; });
+    dead.retired = true;
+    await_healthy();
+    for (Job& job : cluster_.jobs) {
+      if (rests) job.begin_run();
+    }
+  }
+
+  // A job's keepers all stop. No window is open meanwhile, so no events are lost.
+  void give_up_keepers() {
+    const Job& job = cluster_.jobs.front();
+    std::vector<Machine*> away, rest;
+    for (Machine* machine : cluster_.members())
+      (cluster_.oracle.serves(*machine, job.name) ? away : rest).push_back(machine);
+    if (rest.size() < layout_.least_peers()) return give_up_and_return();
+    end_jobs(cluster_.jobs.size());
+    for (Machine* machine : away) machine->kill();
+    for (const Machine* machine : away) {
+      await("an order to be taken", [&] {
+        if (random_.one_in(8)) random_.pick(rest)->order(peer::Order::give_up, machine->address);
+        return record(*machine).is_given_up();
+      });
+    }
+    pass(random_.between(5, 40) * kSecond);
+    for (Machine* machine : away) machine->start();
+    await_healthy();
+    pass(2 * cluster::kGrace);  // past the windows that were given up
+    for (Job& each : cluster_.jobs) each.begin_run();
+  }
+
+  void end_jobs(std::size_t count) {
+    for (std::size_t i = 0; i < count; ++i) cluster_.jobs[i].finish();
+    for (std::size_t i = 0; i < count; ++i) {
+      const std::string key = cluster::keys::job(cluster_.jobs[i].name);
+      await("a job to close", [&] {
+        const auto job = unpack<cluster::JobRecord>(*stage_.ledger.contents().at(key).value);
+        return job.is_closed() && cluster_.oracle.reports(cluster_.jobs[i].name).contains(job.sealed);
+      });
+    }
+  }
+
+  // Its reports may all age out. It runs again once the peers have restarted, beside one that is down.
+  void rest_a_job() {
+    Job& job = cluster_.jobs.front();
+    end_jobs(1);
+    pass(random_.between(1, 2 * kFewReportWindows) * kSecond);
+    Machine& down = any_machine();
+    std::vector<Machine*> rest = cluster_.members();
+    if (rest.size() > layout_.least_peers()) {  // or it would keep its seats, and the restarts be a second failure
+      down.kill();
+      pass(peer::kDeadAfter + cluster::kGrace);
+      std::erase(rest, &down);
+    }
+    for (Machine* machine : rest) restart(*machine, machine->settings);
+    await("the others to be ready", [&] { return std::ranges::all_of(rest, &Machine::ready); });
+    job.begin_run();
+    await("a report", [&, before = cluster_.oracle.reports(job.name).size()] {
+      return cluster_.oracle.reports(job.name).size() > before;
+    });
+    down.start();
   }
 
   void lower_and_raise_budgets() {
@@ -413,6 +521,7 @@ class Upkeep {
 }  // namespace
 
 std::uint64_t play_upkeep(std::uint64_t seed, bool narrated) { return Upkeep(seed, narrated, false).play(); }
+std::uint64_t play_chores(std::uint64_t seed, bool narrated) { return Upkeep(seed, narrated, false).play_chores(); }
 std::uint64_t play_placed_upkeep(std::uint64_t seed, bool narrated) { return Upkeep(seed, narrated, true).play(); }
 
 }  // namespace holdup::sim

@@ -9,5 +9,7 @@ namespace holdup::sim {
 std::uint64_t play_upkeep(std::uint64_t seed, bool narrated);
 // Likewise in a cluster with a Layout.
 std::uint64_t play_placed_upkeep(std::uint64_t seed, bool narrated);
+// Likewise with everyday chores, among peers with unequal room whose stores fill, and with reports that may age out.
+std::uint64_t play_chores(std::uint64_t seed, bool narrated);
 
 }  // namespace holdup::sim
