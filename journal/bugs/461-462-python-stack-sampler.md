@@ -19,5 +19,5 @@ Two more forms of the same mistake were fixed. A Python without the interpreter'
 `locals` found live locals on all six, and `joins-all` hung on all six. All 18 runs pass now. My first `garbage` case did not hang: its threads made
 no new calls between samples, so there were few frames to allocate.
 
-**Cost.** The interpreter's lock is held for the whole walk of the watched threads. A job's own audit hook (`sys.addaudithook`) that is written in Python runs
-inside the walk, and so can still let another thread in.
+**Cost.** The interpreter's lock is held for the whole walk of the watched threads. A tester of this fix (a model) found that reading `f_code` runs a job's audit hooks, which let
+other threads in again. The code is now read through Python's C interface (the case `audited`). That passes on 3.9 to 3.13, and **still fails on 3.14**.

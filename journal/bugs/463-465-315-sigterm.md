@@ -25,7 +25,7 @@ The library installs no handler. Each job handle starts a witness, and keeps a p
 process dies. It reads the status, and after a SIGTERM or an exit with 143 it has a peer file the goodbye. Neither the protocol nor the peers changed.
 
 The witness is `libholdup.so` itself, run by the dynamic loader. A go-between with no exit signal spawns it, so the job has no child, gets no SIGCHLD and runs no fork handler.
-The goodbye is up to a round old. So it closes only the window of the death, and if a worker was opened since, it calls none ended.
+The goodbye is up to a round old. So it closes only the window of the death, and lists every worker that may have run in it.
 
 ## Tests
 
@@ -36,6 +36,14 @@ Of 160 jobs that were stopped at all moments of a window, every one was `termina
 I first started no witness once 16 ended ones were uncollected. A first process that collects orphans only now and then has that many after any large stop, and so
 80 of those 160 jobs had none. The bound is now 256. I also forgot that the MPI recorder has its own copy of the library, and so had no witness
 (`test_a_rank_that_is_stopped_has_not_crashed`). It is now a program too.
+
+## What a tester of the fix found
+
+| find | cause | fix | test |
+|---|---|---|---|
+| A report was `complete` without a stopped worker's last events, if a successor took over in that second. A worker that had just been opened was not listed. | The goodbye named no segment that was missing, and did not know of new workers. | It names one that never comes for each worker. Openings are noted in the shared memory. | `Wills.NameASegmentThatNeverComesForEachWorkerThatMayHaveRun`, which was not run before the fix |
+| A container's launcher took witnesses for its workers, and exited early. | A container's first process adopts every orphan. | In a container there is a witness only if the first process is a known init process, a shell or torchrun. A subreaper cannot be seen from below, and is taken to expect orphans. | `test_a_containers_launcher_collects_only_its_own_children` |
+| With TLS, every stop in a container with an init process read as a crash. | The kernel kills the witness as the first process exits. | None. **465 stays open in containers.** | `test_a_stop_in_a_container_is_no_crash`, expected to fail |
 
 ## Cost
 

@@ -21,5 +21,8 @@ One form is left: a failing exit within 5 s of closing a job that has lives in d
 
 It unwound the stack to learn whether `exit` had called it, and a coroutine's stack may end in a dummy address (`library/end_on_coroutine_stack_crashes`).
 
-`exit` never returns, so its return address is on a stack only during an exit. The library now looks for that word in the nearest 32 KiB, which the kernel reads for it. That costs
-up to 16 system calls for each end. A thread-local marker was rejected, since a thread-local worker is destroyed before it. The same test's case `coroutine` failed before the fix.
+`exit` never returns, so its return address is on a stack only during an exit. The library now looks for that word on the stack, which the kernel reads for it. That costs
+each end a system call for every 2 KiB. A thread-local marker was rejected, since a thread-local worker is destroyed before it. The same test's case `coroutine` failed before the fix.
+
+A tester of the fix (a model) found two failing exits that read as clean ends. I had searched only 32 KiB, which a destructor's buffer exceeded. And `exit` was not found at all if only a shared
+library linked holdup, as in the release. `test_a_failing_exit_decides_for_a_library_with_a_deep_stack` has both, and failed first.

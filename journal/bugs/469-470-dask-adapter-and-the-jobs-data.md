@@ -21,4 +21,7 @@ an object, also inside partials, fused tasks and collections, and then uses its 
 `test_no_secret_is_in_a_report_an_export_a_metric_or_a_stored_file` failed before the fix, and also with my first fix. Dask leaves an alias under the key of a task
 that it has fused, and that has the text with no callable. Such tasks are now called `alias`, and constants `datanode`.
 
+A tester of the fix (a model) found that two named stages which were both handed one model got its class's name, so a healthy worker was accused. The arguments of a job's own function now have
+no say, and a name that replaces a prefix carries one byte of that prefix's checksum.
+
 A key that the user makes of plain words is still sent, as it cannot be told from a label.

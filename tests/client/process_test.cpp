@@ -335,7 +335,7 @@ TEST_F(Stopping, KeepsWhatItHadChosenForSigterm) {
   const pid_t program = launch([&] {
     signal(SIGTERM, SIG_IGN);
     holdup_open(&options);
-    std::this_thread::sleep_for(std::chrono::milliseconds(1500));
+    std::this_thread::sleep_for(std::chrono::milliseconds(4500));
     _exit(signal(SIGTERM, SIG_DFL) == SIG_IGN ? 0 : 1);
   });
   EXPECT_EQ(status_of(program), 0);

@@ -19,8 +19,8 @@ struct Wills : testing::Test {
     will.speak_for(source, window_start(kMadeIn) + 900 * kMillisecond);
     will.goodbye.lives.push_back({1, wire::LifeState::ended, 1, 2});
   }
-  std::vector<wire::Statement> after(Nanos time, std::uint64_t openings = 0) const {
-    return will.statements(will.made_at_uptime + time, openings);
+  std::vector<wire::Statement> after(Nanos time, const std::set<WorkerId>& opened = {}) const {
+    return will.statements(will.made_at_uptime + time, opened);
   }
 
   Will will;
@@ -36,7 +36,7 @@ TEST_F(Wills, TerminateTheRunningAndDismissTheVouchedFor) {
 }
 
 TEST_F(Wills, CallNoWorkerEndedThatMayHaveBeenOpenedSince) {
-  const wire::Life life = after(kMillisecond, 1).at(0).lives.at(1);
+  const wire::Life life = after(kMillisecond, {1}).at(0).lives.at(1);
   EXPECT_EQ(life.state, wire::LifeState::terminated);
   EXPECT_EQ(window_at(life.until), kMadeIn);
 }
@@ -48,7 +48,18 @@ TEST_F(Wills, CloseOnlyTheWindowOfTheDeath) {
   EXPECT_FALSE(statements[0].closes(kMadeIn));
   EXPECT_EQ(statements[0].lives.at(0).state, wire::LifeState::terminated);
   EXPECT_EQ(statements[1].window, kMadeIn + 1);
-  EXPECT_THAT(statements[1].segments, testing::IsEmpty());
+}
+
+TEST_F(Wills, NameASegmentThatNeverComesForEachWorkerThatMayHaveRun) {
+  for (const Nanos time : {kMillisecond, 150 * kMillisecond}) {
+    const wire::Statement goodbye = after(time, {7}).back();
+    std::set<WorkerId> lacking;
+    for (const wire::Recorded& each : goodbye.segments) {
+      if (each.incarnation == 0 && each.slices != 0) lacking.insert(each.worker);
+    }
+    EXPECT_THAT(lacking, testing::ElementsAre(0, 7));
+    EXPECT_EQ(goodbye.segments.size() == lacking.size(), goodbye.window > kMadeIn);
+  }
 }
 
 }  // namespace

@@ -51,6 +51,10 @@ def draw(*_: object) -> object:
     return vars(threading.current_thread())["random"].random(), numpy.random.random()
 
 
+def apply(model: Any) -> object:
+    return model(1)
+
+
 def fail(password: str) -> None:
     time.sleep(0.5)
     raise ValueError(password)
@@ -69,6 +73,7 @@ def results(client: Any) -> Iterator[object]:
         yield dask.bag.from_sequence([1, 2]).map(function).compute(optimize_graph=False)
         yield dask.array.ones(4, chunks=2).map_blocks(function, dtype=float).sum().compute()
         yield len(dask.dataframe.from_pandas(words, 2).map_partitions(function, meta=words[:0]).compute())
+    yield client.submit(apply, Bare(SECRET), key="embed-1").result()
     yield client.submit(operator.itemgetter(SECRET), {SECRET: 1}).result()
     yield client.submit(len, SECRET, key=f"https://app:{SECRET}@files").result()
     yield repr(client.submit(fail, SECRET).exception())

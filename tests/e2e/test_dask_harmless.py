@@ -48,4 +48,6 @@ def test_no_secret_is_in_a_report_an_export_a_metric_or_a_stored_file(shared_clu
     assert places_with("swordfish", shared_cluster, "dask", shared_cluster.directory) == set()
     assert b"swordfish" not in shared_cluster.peers[0].get("/metrics").body
     events = map(json.loads, (shared_cluster.directory / "export.jsonl").read_text().splitlines())
-    assert {"Scorer", "Bare", "itemgetter", "len", "fail", "draw"} <= {event.get("op") for event in events}
+    ops = {event.get("op", "") for event in events}
+    assert {"embed", "len", "fail", "draw", "itemgetter", "Scorer"} <= {op.partition(" #")[0] for op in ops}
+    assert sum(op.startswith("Bare #") for op in ops) > 1, "stages that Dask tells apart must stay apart"

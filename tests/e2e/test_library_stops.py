@@ -4,11 +4,13 @@ import contextlib
 import os
 import signal
 import subprocess
+import sys
 import time
 from pathlib import Path
 
 import pytest
 from local_cluster import ROOT, Cluster, Json, wait_for
+from test_python_harmless import FROM_CHECKOUT
 
 pytestmark = pytest.mark.xdist_group("stops")
 
@@ -61,6 +63,45 @@ def test_a_stop_is_the_same_and_is_no_crash(shared_cluster: Cluster, program: Pa
     assert stop([program, case, case], shared_cluster.environment) == plain
     (missing,) = listed_from_now(shared_cluster, case)
     assert missing.get("terminated", False) == (case not in ("subreaper", "no-files"))
+
+
+def test_a_failing_exit_decides_for_a_library_with_a_deep_stack(shared_cluster: Cluster, tmp_path: Path) -> None:
+    library, engine = ROOT / "build/libholdup.so.0", tmp_path / "libengine.so"
+    options = ["-std=c++20", "-shared", "-fPIC", f"-I{ROOT}/include", f"-Wl,-rpath,{library.parent}"]
+    subprocess.run(["g++", *options, ROOT / "tests/data/client/failing_engine.cpp", library, "-o", engine], check=True)
+    (tmp_path / "main.c").write_text("void fail(void); int main(void) { fail(); }")
+    subprocess.run(["gcc", tmp_path / "main.c", engine, "-o", tmp_path / "main"], check=True)
+    assert subprocess.run(tmp_path / "main", env=shared_cluster.environment).returncode == 1
+    assert shared_cluster.wait_for_report("failing-engine", lambda _: True)["missing"]
+
+
+def in_container(cluster: Cluster, job: str, ending: str) -> str:
+    """Its first process forks a worker, and prints whether the first child that it collects is that one."""
+    launcher = f"""
+import holdup, os, signal, time
+if (child := os.fork()) == 0:
+    job = holdup.Job({job!r}, 1)
+    job.worker(0).output()
+    while job.counters().buffered: time.sleep(0.01)
+    {ending}
+    time.sleep(1)
+    os._exit(0)
+print(os.wait()[0] == child)
+"""
+    command = ["unshare", "--pid", "--kill-child", "--mount-proc", sys.executable, "-c", launcher]
+    return subprocess.check_output(command, env=cluster.environment | FROM_CHECKOUT, text=True, timeout=60)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root, for a PID namespace")
+def test_a_containers_launcher_collects_only_its_own_children(shared_cluster: Cluster) -> None:
+    assert in_container(shared_cluster, "contained", "job.close()") == "True\n"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root, for a PID namespace")
+@pytest.mark.xfail(strict=True, reason="nothing outlives a container's job to tell of its SIGTERM")
+def test_a_stop_in_a_container_is_no_crash(shared_cluster: Cluster) -> None:
+    in_container(shared_cluster, "stopped-inside", "os.kill(os.getpid(), signal.SIGTERM)")
+    assert listed_from_now(shared_cluster, "stopped-inside")[0].get("terminated")
 
 
 def test_a_kill_is_a_crash(shared_cluster: Cluster, program: Path) -> None:

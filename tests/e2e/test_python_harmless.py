@@ -10,7 +10,7 @@ from local_cluster import BINARY, ROOT, free_ports
 FROM_CHECKOUT = {"PYTHONPATH": str(ROOT / "adapters/python"), "HOLDUP_LIBRARY": str(BINARY.parent / "libholdup.so.0")}
 
 
-@pytest.mark.parametrize("case", ["garbage", "locals", "locals joins-all"])
+@pytest.mark.parametrize("case", ["garbage", "locals", "locals joins-all", "locals audited"])
 def test_threads_are_unharmed_by_having_their_stacks_sampled(case: str) -> None:
     environment = os.environ | FROM_CHECKOUT | {"HOLDUP_CLUSTER": f"127.0.0.1:{free_ports(1)}"}
     command = [sys.executable, str(ROOT / "tests/data/python/sampled.py"), *case.split()]

@@ -474,7 +474,7 @@ class Job:
 
     def stack_of(self, worker: int, innermost: FrameType, native_id: int | None = None) -> None:
         """`stack` for a frame of Python's. With its thread's `native_id`, a blocking call names its remote address."""
-        self._tell_stack(worker, list(walk([innermost])), native_id)
+        self._tell_stack(worker, list(walk(lambda: innermost)), native_id)
 
     def _tell_stack(self, worker: int, stack: Stack, native_id: int | None) -> None:
         remote = ctypes.create_string_buffer(128)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import _thread
+import ctypes
 import functools
 import gc
 import operator
@@ -12,7 +13,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
-from itertools import accumulate, chain, compress, repeat, starmap, takewhile
+from itertools import accumulate, chain, compress, repeat, starmap, takewhile, zip_longest
 from types import CodeType, FrameType
 from typing import Any, Optional
 
@@ -20,6 +21,8 @@ Stack = list[tuple[CodeType, Optional[int]]]  # each call's code and line, inner
 
 _SLICE_S = 0.1
 _NOT_OWN = ("<frozen", os.path.dirname(os.__file__) + os.sep, os.path.dirname(__file__) + os.sep)
+# Reading `f_code` would run the job's audit hooks.
+_code_of = ctypes.PYFUNCTYPE(ctypes.py_object, ctypes.py_object)(("PyFrame_GetCode", ctypes.pythonapi))
 
 
 def is_own(path: str) -> bool:
@@ -43,10 +46,15 @@ def has_interpreter_lock() -> bool:
     return bool(getattr(sys, "_is_gil_enabled", lambda: True)())
 
 
-def walk(innermost: Iterable[FrameType | None]) -> Iterator[tuple[CodeType, int | None]]:
-    """The stack of the one frame that is given. It is lazy, and runs no bytecode."""
-    steps: Iterator[Any] = chain(innermost, repeat("f_back"))
-    return map(operator.attrgetter("f_code", "f_lineno"), takewhile(bool, accumulate(steps, getattr)))
+def walk(innermost: Callable[[], FrameType | None]) -> Iterator[tuple[CodeType, int | None]]:
+    """The stack of the frame that is returned. It is lazy, and runs no bytecode of its own."""
+
+    def frames() -> Iterator[Any]:
+        steps: Iterator[Any] = chain(starmap(innermost, [()]), repeat("f_back"))
+        return takewhile(bool, accumulate(steps, getattr))
+
+    # Both run to their ends, and so let go of the last frame.
+    return zip_longest(map(_code_of, frames()), map(operator.attrgetter("f_lineno"), frames()))
 
 
 def stacks_of(threads: Iterable[threading.Thread]) -> list[Stack]:
@@ -62,7 +70,7 @@ def stacks_of(threads: Iterable[threading.Thread]) -> list[Stack]:
     if not has_interpreter_lock():
         return [[] for _ in threads]
     frames: dict[Any, FrameType] = {}
-    walks: list[Any] = [walk(map(frames.get, [thread.ident])) for thread in threads]
+    walks: list[Any] = [walk(functools.partial(frames.get, thread.ident)) for thread in threads]
     stacks: list[Any] = []
     was_collecting: list[bool] = []
     once = [()]

@@ -3,7 +3,10 @@
 #include "client/process/exit_detector.hpp"
 
 #include <dlfcn.h>
+#include <gnu/lib-names.h>
 #include <link.h>
+#include <pthread.h>
+#include <sys/auxv.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -15,7 +18,7 @@
 namespace holdup::client {
 namespace {
 
-constexpr std::size_t kDeepestExitBytes = 32768;
+constexpr std::size_t kDeepestExitBytes = 1U << 20U, kDeepestInCoroutine = 32768;
 constexpr std::uintptr_t kAddressBits = ~std::uintptr_t{0} >> 16U;  // AArch64 may sign a return address in the rest
 
 class FunctionCode {
@@ -34,7 +37,15 @@ class FunctionCode {
 };
 
 // A program's own `exit` may be only a stub that jumps there.
-const FunctionCode kExit(dlsym(RTLD_NEXT, "exit"));
+const FunctionCode kExit(dlsym(dlopen(LIBC_SO, RTLD_LAZY | RTLD_NOLOAD), "exit"));
+
+// The main thread's stack ends with what the kernel put there, and another's with its descriptor.
+std::size_t stack_above(const void* frame) {
+  for (const std::uintptr_t end : {getauxval(AT_RANDOM), pthread_self()}) {
+    if (const std::size_t size = end - reinterpret_cast<std::uintptr_t>(frame); size <= kDeepestExitBytes) return size;
+  }
+  return kDeepestInCoroutine;
+}
 
 }  // namespace
 
@@ -42,7 +53,7 @@ bool is_called_from_exit() {
   std::array<std::uintptr_t, 256> words{};
   char* const frame = static_cast<char*>(__builtin_frame_address(0));
   const pid_t thread = gettid();
-  for (std::size_t offset = 0; offset < kDeepestExitBytes; offset += sizeof words) {
+  for (std::size_t offset = 0, size = stack_above(frame); offset < size; offset += sizeof words) {
     // Nothing says where the stack ends, so the kernel is left to read it.
     const iovec to{words.data(), sizeof words}, from{frame + offset, sizeof words};
     const std::size_t bytes = std::max<ssize_t>(process_vm_readv(thread, &to, 1, &from, 1, 0), 0);

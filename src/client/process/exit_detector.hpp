@@ -3,7 +3,8 @@
 namespace holdup::client {
 
 // Whether this thread is inside `exit`, which runs some handlers before it tells anybody its status. It is safe in a
-// signal's handler and on any stack. It misses an exit whose handler has used over 32 KiB of stack.
+// signal's handler and on any stack. It misses an exit whose handler has used over 1 MiB of stack, or 32 KiB of a
+// coroutine's.
 bool is_called_from_exit();
 
 }  // namespace holdup::client

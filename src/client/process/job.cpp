@@ -315,6 +315,7 @@ Worker* Job::open_worker(WorkerId id, const char* name, const char* process, con
   Worker* const worker =
       roster_.open_worker(id, {segment::clean_name(text(name)), place("HOLDUP_PROCESS", process, this_process.c_str()),
                                place("HOLDUP_HOST", host, machine.nodename)});
+  witness_.note_opening(id);
   announce_arrival();
   return worker;
 }

@@ -104,7 +104,14 @@ void testify(pid_t job) {
   if (!was_terminated(process)) return;
   const WillBox::Copy& last = box.copies[box.wills % 2];
   const auto will = unpack<Will>({last.packed.data(), last.size});
-  if (died_at - will.made_at_uptime < kWillLasts) Testimony(will, will.statements(died_at, box.openings)).give();
+  if (died_at - will.made_at_uptime >= kWillLasts || box.openings - will.openings > box.opened.size()) return;
+  std::set<WorkerId> opened_since;
+  for (std::uint64_t number = will.openings; number < box.openings; ++number) {
+    const std::uint64_t noted = box.opened[number % box.opened.size()];
+    const auto worker = static_cast<WorkerId>(noted);
+    if (noted == WillBox::opening(number, worker)) opened_since.insert(worker);  // or it died before it could record
+  }
+  Testimony(will, will.statements(died_at, opened_since)).give();
 }
 
 }  // namespace holdup::client

@@ -20,7 +20,7 @@ void Will::speak_for(Source source, Nanos present) {
   goodbye = source.news(kAllSettled, window_at(present));
 }
 
-std::vector<wire::Statement> Will::statements(Nanos uptime, std::uint64_t all_openings) const {
+std::vector<wire::Statement> Will::statements(Nanos uptime, const std::set<WorkerId>& opened_since) const {
   using enum wire::LifeState;
   wire::Statement last = goodbye;
   last.window = std::max(goodbye.window, window_at(made_at + uptime - made_at_uptime));
@@ -29,11 +29,15 @@ std::vector<wire::Statement> Will::statements(Nanos uptime, std::uint64_t all_op
   if (last.window != goodbye.window) last.segments.clear();
   // The witness may have been slow, so any later time could outrank a successor's life.
   const Nanos stopped_at = std::max(made_at, window_start(last.window));
+  std::erase_if(last.lives, [&](const wire::Life& life) { return opened_since.contains(life.worker); });
+  for (const WorkerId worker : opened_since) last.lives.push_back({worker, failed, made_at, made_at});
   for (wire::Life& life : last.lives) {
     const Nanos age = made_at - life.until;
-    if (all_openings != openings || (life.state == failed && age <= 0)) {
+    if (life.state == failed && age <= 0) {
       life.state = terminated;
       life.until = std::max(life.until, stopped_at);
+      // No segment has this key, so the window lists the worker even if a successor runs it by then.
+      last.segments.push_back({.worker = life.worker, .incarnation = 0, .slices = 1});
     } else if (life.state == failed && std::chrono::nanoseconds(age) <= Doubt::kLasts) {
       life.state = terminated;
     }

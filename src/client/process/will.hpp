@@ -4,6 +4,7 @@
 // close only the window of the death, and in it they list every worker that may have been running.
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -26,8 +27,8 @@ struct Will {
 
   // Fills in the goodbye, and the times that go with it.
   void speak_for(Source source, Nanos present);
-  // For a stop at this uptime, after so many openings.
-  std::vector<wire::Statement> statements(Nanos uptime, std::uint64_t all_openings) const;
+  // For a stop at this uptime, before which these workers were opened that the will does not know of.
+  std::vector<wire::Statement> statements(Nanos uptime, const std::set<WorkerId>& opened_since) const;
 
   MSGPACK_DEFINE(job, peers, credentials, made_at, made_at_uptime, owed_from, goodbye, openings)
 };

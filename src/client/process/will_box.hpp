@@ -28,7 +28,11 @@ struct WillBox {
   std::atomic<bool> was_locked;
   std::atomic<std::uint64_t> openings;  // of workers
   std::atomic<std::uint64_t> wills;     // the last is in `copies[wills % 2]`, whenever the process dies
+  // The last openings, each as `opening` makes it, at its number modulo the size.
+  std::array<std::atomic<std::uint64_t>, 16384> opened;
   std::array<Copy, 2> copies;
+
+  static std::uint64_t opening(std::uint64_t number, WorkerId worker) { return (number + 1) << 32U | worker; }
 };
 
 }  // namespace holdup::client

@@ -10,6 +10,7 @@
 #include <sys/resource.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <bit>
 #include <climits>
 #include <cstdlib>
@@ -57,6 +58,18 @@ bool adopts_orphans() {
   int is_subreaper = 0;
   prctl(PR_GET_CHILD_SUBREAPER, &is_subreaper);
   return getpid() == 1 || is_subreaper != 0;
+}
+
+// The witness is an orphan, so a container's first process adopts it. A launcher would take it for one of its workers.
+bool first_process_expects_orphans() {
+  constexpr std::array<std::string_view, 12> kExpecting{"init",      "systemd",   "tini",      "docker-init",
+                                                        "dumb-init", "catatonit", "s6-svscan", "pause",
+                                                        "sh",        "bash",      "torchrun",  "pt_elastic"};
+  std::error_code unknown;
+  if (std::filesystem::read_symlink("/proc/self/ns/pid", unknown) == "pid:[4026531836]") return true;  // the machine's
+  std::string name;
+  std::ifstream("/proc/1/comm") >> name;
+  return std::ranges::count(kExpecting, name) > 0;
 }
 
 // The first process of a container may never collect the orphans that it adopts, and each keeps a process id.
@@ -137,7 +150,7 @@ Witness::~Witness() {
 
 void Witness::start() {
   if (dynamic_loader == nullptr || access(witness_program.data(), R_OK) != 0) return;
-  if (adopts_orphans() || !may_make_box() || dead_witnesses_pile_up()) return;
+  if (adopts_orphans() || !first_process_expects_orphans() || !may_make_box() || dead_witnesses_pile_up()) return;
   const Descriptor box = for_witness(memfd_create(kWitnessName, MFD_CLOEXEC));
   const Descriptor stat = for_witness(open("/proc/self/stat", O_RDONLY | O_CLOEXEC));
   if (!box || !stat || ftruncate(box.number(), sizeof(WillBox)) != 0) return;
@@ -152,8 +165,10 @@ void Witness::start() {
   if (!WitnessLaunch(box, stat).run()) munmap(std::exchange(box_, nullptr), sizeof(WillBox));
 }
 
-void Witness::note_opening() {
-  if (box_ != nullptr) ++box_->openings;
+void Witness::note_opening(WorkerId worker) {
+  if (box_ == nullptr) return;
+  const std::uint64_t number = box_->openings++;
+  box_->opened[number % box_->opened.size()] = WillBox::opening(number, worker);
 }
 
 std::uint64_t Witness::openings() const { return box_ == nullptr ? 0 : box_->openings.load(); }

@@ -30,7 +30,7 @@ class Witness {
   explicit operator bool() const { return box_ != nullptr; }
 
   // From any thread, once a worker is in the roster and before it can record.
-  void note_opening();
+  void note_opening(WorkerId worker);
   std::uint64_t openings() const;
 
   // On the shipper's thread. The witness watches from the first call, and ends at the last.

@@ -44,6 +44,8 @@ step = {"garbage": garbage, "locals": locals_are_freed}[sys.argv[1]]
 gc.set_threshold(30)
 if step is locals_are_freed:
     gc.disable()
+if sys.argv[2:] == ["audited"]:
+    sys.addaudithook(lambda *_: None)
 sys.setswitchinterval(1e-5)
 _stacks._SLICE_S = 1e-4
 job, end = holdup.Job("sampled", 8, quiet=True), time.monotonic() + 1.5

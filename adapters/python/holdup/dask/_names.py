@@ -13,6 +13,7 @@ import gc
 import inspect
 import itertools
 import re
+import zlib
 from collections.abc import Iterable, Iterator
 from types import FunctionType, GetSetDescriptorType, MethodType
 from typing import Any
@@ -30,9 +31,19 @@ def operator_of(prefix: str, run_spec: object) -> str:
     nameless = [type(each) for each in callables if not _own_name(each)]
     if prefix in names:
         return prefix
-    if authors := list(filter(_writes_its_own_text, nameless)):
-        return authors[0].__name__
-    return prefix if _PLAIN.fullmatch(prefix) else [*(each.__name__ for each in nameless), *names, "task"][0]
+    authors = (
+        [] if _is_the_jobs_function(getattr(run_spec, "func", None)) else list(filter(_writes_its_own_text, nameless))
+    )
+    if not authors and _PLAIN.fullmatch(prefix):
+        return prefix
+    name = [*(each.__name__ for each in authors + nameless), *names, "task"][0]
+    # Stages that Dask tells apart must not be compared. One byte does that, and cannot give the text away.
+    return f"{name} #{zlib.crc32(prefix.encode(errors='replace')) % 256}"
+
+
+def _is_the_jobs_function(function: object) -> bool:
+    """Its arguments then have no part in the key."""
+    return type(function) is FunctionType and str(function.__module__).partition(".")[0] not in _LIBRARIES
 
 
 def _parts_of(run_spec: object) -> Iterator[object]:
