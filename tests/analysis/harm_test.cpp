@@ -53,6 +53,15 @@ TEST(Told, FewerResultsFromAsManyOutputsAreAHarm) {
   EXPECT_NEAR(all.back()["health"]["throughput"], 0.4, 0.01);
 }
 
+TEST(Told, AJobThatHasFallenSilentHasNoLatency) {
+  Script script = telling(
+      25, [](Nanos) { return 100; }, [](Nanos) { return ms(50); }, ms(2));
+  for (std::size_t actor = 0; actor < script.actors().size(); ++actor) script[actor].silent_from = ms(15'000);
+  const std::vector<Json> all = reports(script, 25);
+  EXPECT_EQ(all[14]["health"]["latency"], 1);
+  for (const Json& report : std::span(all).subspan(15)) EXPECT_FALSE(report["health"].contains("latency"));
+}
+
 TEST(Told, LatencyThatNoPathShowsIsAHarmThatKeepsUpUntilItGrows) {
   const auto latency = [](Nanos now) {
     return now < ms(10'000) ? ms(50) : ms(400) + std::max<Nanos>(0, now - ms(25'000)) / 2;

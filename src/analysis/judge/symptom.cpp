@@ -110,7 +110,7 @@ std::int64_t results_in(const WorkerFacts& worker, const WorkerSummary& slice) {
 Nanos told_latency(const Case& now) {
   const Results results = now.seen.results();
   const auto is_due = [&](const Member& m) {
-    return m.outputs.known && m.outputs.since() < now.overdue(m.outputs.usual());
+    return m.is_whole() && m.outputs.known && m.outputs.since() < now.overdue(m.outputs.usual());
   };
   if (results.timed > 0) return std::max(results.mean_latency, kMillisecond);
   return now.seen.total(&WorkerSummary::outputs) == 0 && std::ranges::any_of(now.members, is_due)
