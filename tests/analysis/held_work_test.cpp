@@ -40,6 +40,10 @@ TEST(HeldWork, ResultsThatAreOlderThanTheDriversPausesRuleOutItsInput) {
     EXPECT_THAT(answers(driving(70, hold, 0), 34, 62), testing::Each(testing::MatchesRegex("s.* unexplained"))) << hold;
 }
 
+TEST(HeldWork, ADriversFirstPauseIsNotPutDownToItsInput) {
+  EXPECT_OPEN_BUG(341, answers(driving(34, ms(4500), 0), 0), Not(Contains(HasSubstr("starved"))));
+}
+
 TEST(HeldWork, PausesThatLeaveResultsFreshAreTheInputs) {
   EXPECT_THAT(answers(driving(40, 0, kForGood), 26), testing::Each(HasSubstr("starved")));
   EXPECT_THAT(answers(driving(40, 0, ms(4000)), 22, 34), Contains(HasSubstr("starved")));

@@ -67,6 +67,7 @@ TEST(RareTasks, AWorkerThatHangsAmongThemIsConfirmedOnceItHasFarOutlastedThem) {
 TEST(RareTasks, WithoutThemAHangIsALeadAtOnce) {
   const auto all = Farm{[](WorkerId id) { return id == 7; }, false}.play(80);
   EXPECT_THAT(answers(all, 43), testing::Each(testing::EndsWith("slow_worker 7")));
+  EXPECT_OPEN_BUG(341, has_confirmed_verdict(all[50]), true);
   EXPECT_TRUE(has_confirmed_verdict(all.back()));
 }
 

@@ -136,6 +136,21 @@ TEST(SameWork, AFewLongRunsDoNotShowASlowMachine) {
   EXPECT_GT(restarts_advised(with_costly_batches([](WorkerId id, Nanos) { return id == 2; })), 15);
 }
 
+// Three other ranks are slow for a second each. Then rank 5 is, for some seconds or for good.
+TEST(SameWork, WhereMachinesRecoverOneMustStaySlowToBeRestarted) {
+  for (const Nanos length : {ms(12'000), kForGood}) {
+    const auto cost = [=](WorkerId id, Nanos now) {
+      const bool is_slow =
+          id == 5 ? now >= ms(20'000) && now < ms(20'000) + length : id < 3 && now / kSecond == 8 + 3 * id;
+      return is_slow ? ms(36) : ms(20);
+    };
+    const std::vector<Json> all = computing(cost).play(45);
+    EXPECT_EQ(all[29]["verdict"].value("worker", -1), 5);
+    EXPECT_EQ(all[29]["verdict"]["confirmed"], true);
+    EXPECT_EQ(restarts_advised(all) > 0, length == kForGood);
+  }
+}
+
 // Its records are told only at its end, which the others reach sooner.
 TEST(SameWork, AFirstTaskThatStillRunsIsNotOneRecord) {
   const auto task = [](int partition, WorkerId, Nanos) { return Task{.size = partition == 0 ? 900 : 100}; };

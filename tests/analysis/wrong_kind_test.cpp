@@ -58,6 +58,34 @@ TEST(WrongKind, PartitionsThatAllTakeLongerAreNoSkew) {
   }
 }
 
+// Worker 4 joins late, and its first tasks take eight times as long. All have the same records.
+TEST(WrongKind, AColdWorkersFirstTasksAreNoSkew) {
+  const Tasks job{
+      .task = [](int, WorkerId id, Nanos now) { return Task{.cost = id == 4 && now < ms(20'000) ? 800 : 100}; },
+      .is_there = [](WorkerId id, Nanos now) { return id < 4 || now >= kTroubleBegins; },
+      .usual = ms(400),
+      .counts = Tasks::Counts::last,
+      .labels = true};
+  EXPECT_THAT(answers(job.play(30), 0), Each(Not(HasSubstr("skew"))));
+}
+
+// Rank 2 strays into a barrier, which lets rank 0 through its broadcast and into the next call.
+TEST(WrongKind, OfRanksThatAllHangInDifferentCallsTheOneThatStrayedIsNamed) {
+  Script script(3);
+  std::uint64_t seq = 0;
+  for (Nanos now = 0; now <= kTroubleBegins; now += ms(20), ++seq) {
+    for (WorkerId id = 0; id < 3; ++id) {
+      constexpr std::array kCalls{"all_reduce", "broadcast", "barrier"};
+      script.run(id, now, "train", 100);
+      script[id].lines.push_back(
+          {now + ms(19), Kind::wait_group, script.op(kCalls.at(now < kTroubleBegins ? seq % 2 : id)), 0, seq});
+    }
+  }
+  const std::set<std::string> found = answers(reports(script, 18), 15);
+  EXPECT_THAT(found, Each(HasSubstr("stopped stalled")));
+  EXPECT_OPEN_BUG(339, found, ElementsAre("stopped stalled 2"));
+}
+
 TEST(WrongKind, AWorkerThatRetriesOnceASecondHasLostNoMessage) {
   Script script(2);
   const auto upload = [&](Nanos now) {

@@ -4,6 +4,7 @@ import functools
 import json
 import subprocess
 
+import pytest
 from local_cluster import BINARY, ROOT, Json
 from watch import ACCUSATIONS
 
@@ -47,6 +48,12 @@ def test_a_hot_key_in_sql_is_named() -> None:
 def test_a_job_that_a_hot_key_has_slowed_is_not_fine() -> None:
     for report in reports_of("flink-sql-hot-key")[8:]:
         assert report["health"]["state"] == "slower" or report["health"]["throughput"] > 0.85, report["health"]
+
+
+@pytest.mark.xfail(strict=True, reason="bug 519: where a stage's costs swing, its instances are compared over 8 s")
+def test_a_rival_beside_a_join_in_sql_is_named_within_four_seconds() -> None:
+    """The same job. From its seventh second, two other processes share the core of tm-2."""
+    assert {verdict.get("process") for verdict in verdicts_of("flink-sql-rival")[10:]} == {"tm-2"}
 
 
 # Healthy hpcc on four cores of its own, in HPL. Its ranks poll between pieces of work, so their runs are unlike.

@@ -381,7 +381,7 @@ void learn_crowding(const Case& now, Past& next) {
 
 bool restart_helps(const Finding& finding, int windows) {
   const bool is_whole_stage = finding.culprit.kind == Trouble::slow_operator && finding.members > 1;
-  if (finding.warming || finding.computes || is_whole_stage) return false;
+  if (finding.warming || finding.computes || finding.may_pass || is_whole_stage) return false;
   switch (finding.cause) {
     case Cause::cpu_contention:
     case Cause::paused:

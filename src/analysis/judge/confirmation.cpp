@@ -63,6 +63,24 @@ bool is_one_of_the_crowd(const PassedLeads& passed, const Claim& claim) {
          claim.named < std::min(2 * passed.longest, kLasting);
 }
 
+// A core that is slow for no measured cause often recovers. So does any machine, where others slow down and recover.
+// The incident may have begun long before, on another machine.
+bool may_pass(const Verdict& verdict, const Finding& finding, const Claim& claim) {
+  const auto has_recovery = [&](const std::vector<RunnerUp>& window) {
+    return std::ranges::any_of(window, [&](const RunnerUp& gone) {
+      return gone.witness.second == kNobody && gone.excess >= kAllowance / 2 &&
+             gone.slowness >= std::max(log_of(kMarked), claim.slowness / 3) &&
+             std::ranges::count(finding.pieces, gone.witness) == 0;
+    });
+  };
+  const bool others_recover =
+      verdict.next.passed.count > 0 || std::ranges::count_if(verdict.next.noise, has_recovery) >= kSpells;
+  const bool is_young = claim.named < kLasting && (finding.cause == Cause::slow_core || others_recover);
+  // The job may stay slower for a while after the machine has recovered.
+  const bool recovers = &finding == verdict.findings.data() && verdict.fading;
+  return claim.slowness > 0 && (is_young || recovers);
+}
+
 void note_if_passed(const Claim& claim, PassedLeads& passed) {
   if (claim.is_confirmed() || claim.slowness == 0 || claim.named == kLasting) return;
   passed = {std::min(passed.count + 1, kLasting), 0, std::max(passed.longest, claim.named),
@@ -106,6 +124,7 @@ void confirm_findings(const Case& now, Verdict& verdict) {
       if (is_one_of_the_crowd(passed, claim)) claim.lost = std::min(claim.lost, kConfirmed - 1);
     }
     claim.pieces.resize(std::min(claim.pieces.size(), kPiecesInAClaim));
+    finding.may_pass = may_pass(verdict, finding, claim);
     finding.confirmed = claim.is_confirmed() && !finding.guessed;
   };
   for (Finding& finding : verdict.findings) confirm(finding);

@@ -84,6 +84,7 @@ struct Finding {
   bool fitful = false;          // only some of a link's messages are late
   bool on_one_machine = false;  // all of a stage's instances are
   bool warming = false;         // its worker has been slow since it began, a moment ago
+  bool may_pass = false;        // it is not yet known to be more than one of the slow spells that machines have
   bool computes = false;        // the time that it lost went on a core that is not slow
   bool unlike_work = false;     // its runs may differ from those that they are set beside (same_work.hpp)
   bool direction_unsure = false, both_ways = false;

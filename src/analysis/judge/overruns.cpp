@@ -211,6 +211,9 @@ bool is_taken_for_large(const Case& now, WorkerId id, const Stage& stage) {
   const Nanos running = std::min(now.seen.running_for(worker), kWindowLength);
   if (running == 0 || !stage.counts_records || worker.last().records > 0 || is_short_of_machine(now, id, running))
     return false;
+  // A worker that has joined the others may only be cold.
+  const std::map<WorkerId, int>& newcomers = now.before.work.newcomers;
+  if (newcomers.contains(id) && 2 * newcomers.size() <= stage.instances.size()) return false;
   const auto visits = now.before.work.visits.find(now.seen.ops.at(worker.last().op));
   const bool differ = visits != now.before.work.visits.end() &&
                       (visits->second.dealt || std::ranges::any_of(visits->second.list, [&](const Visit& visit) {

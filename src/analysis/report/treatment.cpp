@@ -100,9 +100,10 @@ Treatment treatment_of(const Case& now, const Finding& finding, int windows) {
                 "A restart may only repeat this."};
       if (finding.evidence.measure == "pause_us")
         return {fmt::format("Check {} for garbage collection, a CPU quota, or a call that blocks.", who)};
-      if (restart)
+      if (restart || (finding.may_pass && finding.evidence.measure == "ns_per_record" && !finding.unlike_work))
         return {fmt::format("Check {}: the same work takes longer there.", who),
-                fmt::format("If you find nothing, restart {}.", who)};
+                restart ? fmt::format("If you find nothing, restart {}.", who)
+                        : "Such slowness may pass by itself, so restart it only if this lasts."};
       return {
           fmt::format("Check {}. Nothing shows that the machine is at fault: the events cannot tell that from having "
                       "more to do, or "
