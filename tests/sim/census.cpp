@@ -25,14 +25,7 @@ void Census::observe() {
   for (const Machine* machine : cluster_.members()) {
     if (machine->boot() == nullptr) continue;
     const store::SegmentStore::Usage usage = machine->boot()->segments.usage();
-    const store::SegmentStore::Usage before = std::exchange(disks_[machine].usage, usage);
-    const auto is_smaller = [&](const Machine* other) {
-      return disks_[other].usage.room_bytes() < usage.room_bytes() / 5 * 4;
-    };
-    if (before.allowed_bytes == usage.allowed_bytes && before.live_bytes > usage.live_bytes + usage.allowed_bytes / 4 &&
-        usage.live_bytes < usage.allowed_bytes / 2 && !machine->draining &&
-        std::ranges::count_if(cluster_.members(), is_smaller) == 1)
-      throw Violation(fmt::format("promise of copies: one small peer has cut the history on {}", machine->address));
+    disks_[machine].room_bytes = usage.room_bytes();
     if (usage.refused_bytes > 0 || usage.live_bytes > usage.allowed_bytes / 3 * 2)
       disks_[machine].short_at = cluster_.stage.world.now();
   }
@@ -79,6 +72,26 @@ void Census::check_rise(const cluster::Retention& before) const {
   };
   if (std::ranges::count_if(disks_, was_short) < 2)
     throw Violation("promise of copies: the floor rose, though at most one peer was short of room");
+  for (const Machine* machine : cluster_.members()) {
+    if (machine->boot() != nullptr && !machine->draining) check_cut(*machine, before);
+  }
+}
+
+void Census::check_cut(const Machine& machine, const cluster::Retention& before) const {
+  const store::SegmentStore::Usage usage = machine.boot()->segments.usage();
+  std::uint64_t cut_bytes = 0, left_bytes = 0;
+  for (const store::SegmentStore::LogSummary& log : machine.boot()->segments.logs()) {
+    for (const auto& part : log.parts) {
+      if (part.last >= before.floor_of(part.stream))
+        (part.last < retention_.floor_of(part.stream) ? cut_bytes : left_bytes) += part.bytes;
+    }
+  }
+  const auto is_smaller = [&](const Machine* other) {
+    return disks_.contains(other) && disks_.at(other).room_bytes < usage.room_bytes() / 5 * 4;
+  };
+  if (cut_bytes > usage.allowed_bytes / 4 && left_bytes < usage.allowed_bytes / 2 &&
+      std::ranges::count_if(cluster_.members(), is_smaller) == 1)
+    throw Violation(fmt::format("promise of copies: one small peer has cut the history on {}", machine.address));
 }
 
 void Census::check_deletions(const Machine& machine) {

@@ -34,11 +34,12 @@ class Census {
     store::Floors shed;  // the highest that the ledger has had for it
     std::set<std::pair<StreamId, SliceId>> slices;
     std::map<std::string, WindowId> first_reports, reports_retired;
-    store::SegmentStore::Usage usage;  // as last seen
+    std::uint64_t room_bytes = 0;  // as last seen
   };
 
   void follow_ledger();
   void check_rise(const cluster::Retention& before) const;
+  void check_cut(const Machine& machine, const cluster::Retention& before) const;
   void check_deletions(const Machine& machine);
   // Of those machines, the ones that have the segment and have not shed it.
   std::vector<Machine*> copies(const std::vector<Machine*>& among, StreamId stream, SliceId slice,
