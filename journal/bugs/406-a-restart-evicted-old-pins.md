@@ -15,3 +15,4 @@ While a peer is away, copies take only free room, but for those of the latest pi
 **The first version went too far.** A late keeper wrote nothing once any shelf had the onset, so the width of a pin depended on which keeper came first, and `Pinner.AWidePinIsCopiedToAKeeperThatWroteANarrowOne` failed by chance.
 A keeper with room now still writes its pin if the copies are known to be too few.
 It also let no copy evict anything beside a dead peer, which left the newest incident on one disk. `test_the_latest_pins_outlive_every_disk` caught that.
+A tester (a model) then found that a drain did not end beside a dead peer. While a peer drains, copies evict as usual. `AgedOut.ADrainOntoFullShelvesEndsBesideADeadPeer` failed before that.

@@ -329,7 +329,9 @@ bool Pinner::copy_missing(const peer::Status& status, Copying copying, const std
   std::string failure = list_shelves(status, stop);
   std::vector<PinCopy> plan = failure.empty() ? plan_pin_copies(shelves_, status.redundancy) : std::vector<PinCopy>();
   const bool doubled = plan.empty();
-  if (!doubled && !std::ranges::all_of(status.peers, &peer::PeerState::live))
+  // A drain cannot end until every pin has its copies.
+  if (!doubled && !std::ranges::all_of(status.peers, &peer::PeerState::live) &&
+      std::ranges::none_of(status.peers, &peer::PeerState::draining))
     plan = plan_pin_copies(shelves_, status.redundancy, /*is_away=*/true);
   const bool all_listed = failure.empty() && !stop.stop_requested();
   const Clock::time_point deadline = Clock::now() + kCopyTurn;

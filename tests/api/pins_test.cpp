@@ -460,6 +460,24 @@ TEST_F(FullShelf, DoesNotPinAgainAfterARestartWhatPeersThatAreNotReadyYetHave) {
   EXPECT_EQ(full.json("/api/v1/pins")["pins"][0]["name"], older.filename().string());
 }
 
+TEST_F(AgedOut, ADrainOntoFullShelvesEndsBesideADeadPeer) {
+  TestPeer leaver{kGiB}, heir{2 * while_held.size()};
+  const auto stock = [&](TestPeer& peer, WindowId first) {
+    for (const WindowId window : {first, first + 1})
+      std::ofstream(peer.directory.path() / "incidents" / "bundles" / PinId::of("j", {window, window}).file_name())
+          << while_held;
+  };
+  leaver.restart([&] { stock(leaver, 3); });
+  heir.restart([&] {
+    stock(heir, 1);
+    heir.backend.change([&](peer::Status& status) {
+      status.peers = {{.address = leaver.address(), .live = true, .draining = true}, {"127.0.0.1:2"}};
+      status.lineup = 7;
+    });
+  });
+  EXPECT_TRUE(eventually([&] { return heir.backend.pins_doubled == 7; }));
+}
+
 TEST(PinCopies, OnlyTheLatestEvictAnyWhileAPeerIsAway) {
   const std::vector peers{shelf_of("a", {{1, 1}, {2, 2}}, true, 200), shelf_of("b", {{1, 1}, {3, 3}}, true, 200)};
   EXPECT_EQ(plan_pin_copies(peers).size(), 2);
