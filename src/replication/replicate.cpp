@@ -49,8 +49,9 @@ Placement place(const cluster::Context& context, const Listings& listings, const
   for (const auto& [peer, listing] : listings) {
     const bool stays = context.ledger().peers.at(peer)->duty == cluster::Duty::active;
     const cluster::Health health = context.roll.health(peer).value_or(cluster::Health{});
-    const bool unable = terms.shedding && (health.slow_disk || health.disk_full || !health.accepting);
-    if (listing.sheds || (!stays && terms.staying_only)) placement.leaving.insert(peer);
+    // A peer lists its segments from memory, whatever has become of its disk.
+    const bool unable = !health.accepting || (terms.shedding && (health.slow_disk || health.disk_full));
+    if (listing.sheds || unable || (!stays && terms.staying_only)) placement.leaving.insert(peer);
     if (stays && !listing.sheds && !unable) placement.targets.push_back(peer);
     heard += stays && !unable ? 1 : 0;
   }
@@ -161,7 +162,9 @@ wire::Task<std::optional<WindowsPage>> list_windows(cluster::Context& context, s
   const auto never = [](const cluster::Replies<SummariseWindows>&) { return false; };
   const auto replies = co_await cluster::canvass<SummariseWindows>(context, peers, request, kListTimeout, never);
   if (replies.size() < peers.size()) co_return std::nullopt;
-  co_return page_of(replies, peers_of(live_disks(context, staying_only)), cluster::Redundancy(context.ledger()));
+  std::set<wire::Address> counted = peers_of(live_disks(context, staying_only));
+  std::erase_if(counted, [&](const wire::Address& peer) { return !context.roll.health(peer)->accepting; });
+  co_return page_of(replies, counted, cluster::Redundancy(context.ledger()));
 }
 
 void serve_windows(cluster::Context& context, const store::SegmentStore& store) {
