@@ -24,9 +24,10 @@ struct LiveDisk {
   std::uint64_t boot = 0, losses = 0;
   int tolerate = 1;  // these two as in Redundancy
   bool zones_bind = false;
+  bool works = true;  // as in Health
 
   auto operator<=>(const LiveDisk&) const = default;
-  MSGPACK_DEFINE(peer, boot, losses, tolerate, zones_bind)
+  MSGPACK_DEFINE(peer, boot, losses, tolerate, zones_bind, works)
 };
 
 // How a peer is coping with a large job.
@@ -40,7 +41,7 @@ struct Strain {
 struct Health {
   std::uint64_t boot = 0;
   bool following = false;  // the ledger
-  bool accepting = false;  // its disk works
+  bool accepting = false;  // no write to its disk has failed
   bool current = false;    // it has caught up on reports
   bool ready = false;
   std::vector<LiveDisk> drained_onto;  // once it is drained: the disks that it has counted on to stay
@@ -64,10 +65,14 @@ struct Health {
   bool votes = false;                            // it runs a member of the ledger, which does
   bool cut_off = false;       // it cannot call more of the peers that call it than the cluster can do without
   std::uint64_t refiled = 0;  // how often it has come back with reports that the others may have taken for lost
+  bool hung_disk = false;     // a write has not ended for seconds
+
+  // If not, its copies do not count. It still lists them, from memory.
+  bool disk_works() const { return accepting && !hung_disk; }
   MSGPACK_DEFINE(boot, following, accepting, current, ready, drained_onto, archived, damaged, slow_disk, repaired,
                  stalled, most_stalled, decoding_wait, why_not_ready, drain_awaits, disk_full, regained, shed_spares,
                  compared, pin_trouble, no_room_for, room_bytes, live_bytes, short_of_room, strains, votes, cut_off,
-                 refiled)
+                 refiled, hung_disk)
 };
 
 // One window's analysis.
@@ -134,7 +139,8 @@ struct ListSegments : PeerRequest<66> {
     std::array<bool, kSlicesPerWindow> intact{};  // it has lost nothing that it took during this boot
     bool sheds = false;                           // it is giving up its copies of the window, so they do not count
     std::array<bool, kSlicesPerWindow> blind{};   // it may have more, which it cannot read at present
-    MSGPACK_DEFINE(boot, slices, intact, sheds, blind)
+    std::array<std::vector<SegmentKey>, kSlicesPerWindow> unreadable;  // what it knows of those
+    MSGPACK_DEFINE(boot, slices, intact, sheds, blind, unreadable)
   };
 };
 

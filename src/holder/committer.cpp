@@ -20,6 +20,7 @@ constexpr Nanos kGatherFor = 6 * kMillisecond;
 constexpr std::size_t kGatheredBytes = 4 * kMiB;
 constexpr std::size_t kLightStreamBytes = 256 * kKiB;
 constexpr Nanos kWatchDiskEvery = 500 * kMillisecond;
+constexpr Nanos kLongestWrite = 5 * kSecond;
 constexpr Nanos kTellOfNoRoomFor = 3 * kSecond;  // longer than a source waits before it tries again
 
 }  // namespace
@@ -160,6 +161,10 @@ Nanos Committer::delay() const {
   const auto sources = std::ranges::find(batches_, Origin::source, [](const auto& each) { return each->origin; });
   const Nanos now = context_.loop.now(), since = batches_.front()->closed ? written_since_ : now;
   return now - (sources == batches_.end() ? since : std::min(since, (*sources)->opened_at));
+}
+
+bool Committer::is_hung() const {
+  return !batches_.empty() && batches_.front()->closed && context_.loop.now() > written_since_ + kLongestWrite;
 }
 
 wire::Task<> Committer::drain() {

@@ -31,6 +31,8 @@ class Committer {
   std::optional<std::uint64_t> room_after(StreamId stream, std::size_t bytes, Claim claim);
   // How long the write under way has taken, or a source's oldest item has waited.
   Nanos delay() const;
+  // Whether the write under way has taken far longer than any disk that works needs.
+  bool is_hung() const;
   // A read of the same disk counts as under way while this is held.
   std::shared_ptr<const Nanos> begin_read();
   // How long the oldest such read has taken so far.

@@ -53,6 +53,9 @@ wire::Task<cluster::ListSegments::Reply> Fencing::list(cluster::ListSegments req
     const auto listing = store_.list(request.stream, first_slice(request.window) + i);
     reply.intact[i] = listing.intact;
     reply.blind[i] = listing.blind;
+    for (const segment::Key& key : listing.unreadable) {
+      if (!segment::is_envelope(key)) reply.unreadable[i].push_back({key});
+    }
     for (const segment::Header& header : listing.headers) {
       if (!segment::is_envelope(header.key))
         reply.slices[i].push_back({{header.key}, header.checksum, header.final, header.events});

@@ -74,6 +74,7 @@ wire::Task<> Grace::count() {
     const Nanos now = context_.loop.now();
     const bool slow_writes = committer_.delay() > kSlowDisk;
     context_.roll.own_health().slow_disk = committer_.read_delay() > kSlowDisk || slow_writes;
+    context_.roll.own_health().hung_disk = committer_.is_hung();
     context_.roll.own_health().damaged = store_.usage().damaged;
 
     for (auto& [id, stream] : streams_) {

@@ -343,14 +343,17 @@ wire::Task<Archive::Receipts> Archive::recall_next(std::string job) {
            });
   };
   // What a silent peer has can be put in its place later. So it is enough to hear one of the peers that any report was
-  // on or, with none held, one that has saved later reports. (One that is cut off may feel current and have seen none.)
+  // on or, with none held, a keeper that has saved later reports. (One that is cut off may feel current and have seen
+  // none.)
   const auto conclusive = [&](const Replies& replies) {
     std::set<wire::Address> witnesses;
     if (!emptied_) witnesses.insert(context_.self.peer);
     for (const auto& [peer, reply] : replies) {
       if (!reply.emptied) witnesses.insert(peer);
     }
-    const auto saved_later = [&](const auto& reply) { return reply.second.archived >= later; };
+    const auto saved_later = [&](const auto& reply) {
+      return reply.second.archived >= later && context_.ledger().keeping->serves(reply.first, job);
+    };
     return settled(replies) || !cluster::could_be_elsewhere(context_, job, witnesses) ||
            (!store_.range(job) && std::ranges::any_of(replies, saved_later));
   };

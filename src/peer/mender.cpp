@@ -26,10 +26,15 @@ Mender::Mender(cluster::Context& context, store::ReportStore& store) : context_(
   scope_.spawn(keep_mending());
 }
 
-bool Mender::another_peer_is_ready() const {
-  return std::ranges::any_of(context_.ledger().peers, [&](const auto& peer) {
-    return peer.first != context_.self.peer && context_.roll.health(peer.first).value_or(cluster::Health{}).ready;
-  });
+bool Mender::other_keepers_are_ready() const {
+  const auto is_ready = [&](const wire::Address& peer) {
+    return peer != context_.self.peer && context_.roll.health(peer).value_or(cluster::Health{}).ready;
+  };
+  const auto is_covered = [&](const cluster::Keeping::Group& group) {
+    return !group.is_followed_by(context_.self.peer) || std::ranges::any_of(group.serving, is_ready);
+  };
+  return std::ranges::any_of(cluster::keepers(context_), is_ready) &&
+         std::ranges::all_of(context_.ledger().keeping->groups, is_covered);
 }
 
 wire::Task<> Mender::keep_mending() {
@@ -38,7 +43,7 @@ wire::Task<> Mender::keep_mending() {
     const Nanos now = context_.loop.now();
     if (!store_.mending()) sound_at = now;
     if (store_.blind()) {
-      const auto recover = [&store = store_, set_aside = now > sound_at + kSetAsideAfter && another_peer_is_ready()] {
+      const auto recover = [&store = store_, set_aside = now > sound_at + kSetAsideAfter && other_keepers_are_ready()] {
         store.recover_again(set_aside);
         return true;
       };

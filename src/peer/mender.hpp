@@ -19,7 +19,8 @@ class Mender {
   wire::Task<Outcome> mend(Damage damage);
   // All of that file's reports; none if the peer has let them go, and nothing if it does not say.
   wire::Task<std::optional<std::vector<store::Published>>> fetch(wire::Address peer, Damage damage);
-  bool another_peer_is_ready() const;
+  // Whether each job that this peer keeps has another keeper that is ready. An unread file does not say whose it is.
+  bool other_keepers_are_ready() const;
 
   cluster::Context& context_;
   store::ReportStore& store_;

@@ -105,7 +105,7 @@ struct Node::Impl {
     if (const std::string state = member_trouble(); !state.empty()) return "its ledger member does not vote: " + state;
     if (context.open_window() == 0) return "it cannot reach enough peers to know the time";
     if (!context.roll.own_health().accepting) return "its disk has failed";
-    if (archive.stuck_on_disk()) return "its disk does not answer";
+    if (archive.stuck_on_disk() || committer.is_hung()) return "its disk does not answer";
     if (!context.roll.own_health().current || reports.mending()) return "it is catching up on reports";
     if (context.ledger().spans_end() < context.open_window()) return "too few peers can take segments";
     return repair.recovering();
@@ -200,7 +200,7 @@ struct Node::Impl {
   Backfill backfill{context, reports, archive};
   Mender mender{context, reports};
   replication::Retirer retirer{context, segments};
-  replication::Repair repair{context, reports};
+  replication::Repair repair{context, segments, reports};
   Membership membership;
   Retrieval retrieval{context, segments, exchange};
 

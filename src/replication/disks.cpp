@@ -12,7 +12,7 @@ Disks live_disks(const cluster::Context& context, bool staying_only) {
     const auto health = context.roll.health(peer);
     if (!health) continue;
     const std::uint64_t losses = health->damaged + health->regained + health->shed_spares + health->refiled;
-    found.insert({peer, health->boot, losses, redundancy.tolerate(), redundancy.zones_bind()});
+    found.insert({peer, health->boot, losses, redundancy.tolerate(), redundancy.zones_bind(), health->disk_works()});
   }
   return found;
 }

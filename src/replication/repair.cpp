@@ -1,5 +1,7 @@
 #include "replication/repair.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <deque>
 
@@ -15,6 +17,8 @@ constexpr Nanos kRetryThinAfter = 10 * kSecond;
 // A pass can be long, so it is begun again only when one window has failed for this long.
 constexpr Nanos kRetryWindowFor = 10 * kSecond;
 constexpr Nanos kQuickStep = 300 * kMillisecond;
+// A file that is among the reports from a start with an empty disk until that has been filled, through any restarts.
+constexpr const char* kUnfilledMark = "unfilled";
 
 bool any_unsealed_span(const cluster::Context& context, const std::function<bool(const wire::Span&)>& matches) {
   const cluster::LedgerState& ledger = context.ledger();
@@ -40,9 +44,10 @@ bool is_sealed(const cluster::LedgerState& ledger, store::StreamWindow which) {
 
 }  // namespace
 
-Repair::Repair(cluster::Context& context, store::ReportStore& reports)
-    : context_(context), reports_(reports), lost_at_(context.loop.now()) {
-  scope_.spawn(recover());
+Repair::Repair(cluster::Context& context, const store::SegmentStore& segments, store::ReportStore& reports)
+    : context_(context), segments_(segments), reports_(reports), lost_at_(context.loop.now()) {
+  if (reports.jobs().empty()) reports.disk().open(kUnfilledMark);
+  scope_.spawn(recover(std::ranges::count(reports.disk().list(), kUnfilledMark) > 0));
   scope_.spawn(keep_reviewing());
   scope_.spawn(keep_repairing());
   scope_.spawn(keep_draining());
@@ -86,7 +91,8 @@ bool Repair::never_had_a_job() const {
 
 bool Repair::peer_away() const {
   return std::ranges::any_of(context_.ledger().peers, [&](const auto& peer) {
-    return peer.second->duty != cluster::Duty::removed && !context_.roll.health(peer.first);
+    const auto& health = context_.roll.health(peer.first);
+    return peer.second->duty != cluster::Duty::removed && (!health || health->hung_disk);
   });
 }
 
@@ -153,6 +159,7 @@ bool Repair::still_seated() const {
 std::string Repair::drain_awaits() const {
   if (!draining()) return "";
   if (still_seated()) return "its last windows are being sealed";
+  if (segments_.has_unread_logs()) return "a file of its raw events, which its log names, cannot be read";
   if (!drain_.holds()) return "its raw events are being copied";
   std::vector<wire::Address> with_the_reports;
   for (const LiveDisk& disk : live_disks(context_, true)) {
@@ -165,8 +172,7 @@ std::string Repair::drain_awaits() const {
 }
 
 // A peer with an empty disk stands in for a lost one, so it waits for all that may have been lost with that.
-wire::Task<> Repair::recover() {
-  const bool empty = reports_.jobs().empty();
+wire::Task<> Repair::recover(bool began_empty) {
   recovering_ = "the windows of a peer that restarted or was lost are being sealed and copied";
   for (bool doubled = false; !doubled;) {
     co_await wire::sleep(context_.loop, kCheckEvery);
@@ -179,7 +185,13 @@ wire::Task<> Repair::recover() {
   const auto restored = [this] {
     return events_doubled() && context_.roll.own_health().compared == fingerprint(live_disks(context_));
   };
-  while (empty && !never_had_a_job() && !restored()) co_await wire::sleep(context_.loop, kCheckEvery);
+  while (began_empty && !never_had_a_job() && !restored()) co_await wire::sleep(context_.loop, kCheckEvery);
+  const auto unmark = [&disk = reports_.disk()] { disk.remove(kUnfilledMark); };
+  try {
+    if (began_empty) co_await wire::offload(context_.loop, wire::Lane::disk, unmark);
+  } catch (const Error& error) {
+    spdlog::warn("this peer will wait for second copies at its next start too: {}", error.what());
+  }
   recovering_.clear();
 }
 
@@ -231,7 +243,8 @@ wire::Task<> Repair::keep_repairing() {
 wire::Task<> Repair::keep_draining() {
   for (;;) {
     co_await wire::sleep(context_.loop, kCheckEvery);
-    if (!context_.mirror.fresh() || !draining() || still_seated() || drain_.holds()) continue;
+    if (!context_.mirror.fresh() || !draining() || still_seated() || drain_.holds() || segments_.has_unread_logs())
+      continue;
     drain_ = begin_pass(true);
     drain_began_ = context_.ledger().revision;
     const bool needed = co_await replicate_needed(drain_);

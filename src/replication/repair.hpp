@@ -21,7 +21,7 @@ bool is_drained(const cluster::Context& context, const wire::Address& peer);
 // until a disk is lost.
 class Repair {
  public:
-  Repair(cluster::Context& context, store::ReportStore& reports);
+  Repair(cluster::Context& context, const store::SegmentStore& segments, store::ReportStore& reports);
 
   // What is left of the failure that this peer came back from, or joined after, in words. Once nothing is, it stays so.
   const std::string& recovering() const { return recovering_; }
@@ -49,7 +49,7 @@ class Repair {
     bool holds() const { return succeeded && !thin && disks; }
   };
 
-  wire::Task<> recover();
+  wire::Task<> recover(bool began_empty);
   wire::Task<> keep_reviewing();
   wire::Task<> keep_repairing();
   wire::Task<> keep_draining();
@@ -75,6 +75,7 @@ class Repair {
   wire::Task<bool> replicate_retained(Pass& pass);
 
   cluster::Context& context_;
+  const store::SegmentStore& segments_;
   store::ReportStore& reports_;
   std::string recovering_;
   Pass repair_, drain_;

@@ -22,7 +22,9 @@ constexpr std::size_t kMostSummarisedSegments = 160;
 std::optional<SummariseWindows::Summary> summarise(const store::SegmentStore& store, WindowId window, StreamId stream) {
   SummariseWindows::Summary summary{.sheds = store.sheds(stream, first_slice(window))};
   for (int i = 0; i < kSlicesPerWindow; ++i) {
-    std::vector<segment::Header> headers = store.list(stream, first_slice(window) + i).headers;
+    store::SegmentStore::Listing listing = store.list(stream, first_slice(window) + i);
+    if (!listing.unreadable.empty()) return std::nullopt;
+    std::vector<segment::Header>& headers = listing.headers;
     std::erase_if(headers, [](const segment::Header& header) { return segment::is_envelope(header.key); });
     if (headers.size() > kMostSummarisedSegments) return std::nullopt;
     if (!headers.empty())
@@ -49,8 +51,7 @@ Placement place(const cluster::Context& context, const Listings& listings, const
   for (const auto& [peer, listing] : listings) {
     const bool stays = context.ledger().peers.at(peer)->duty == cluster::Duty::active;
     const cluster::Health health = context.roll.health(peer).value_or(cluster::Health{});
-    // A peer lists its segments from memory, whatever has become of its disk.
-    const bool unable = !health.accepting || (terms.shedding && (health.slow_disk || health.disk_full));
+    const bool unable = !health.disk_works() || (terms.shedding && (health.slow_disk || health.disk_full));
     if (listing.sheds || unable || (!stays && terms.staying_only)) placement.leaving.insert(peer);
     if (stays && !listing.sheds && !unable) placement.targets.push_back(peer);
     heard += stays && !unable ? 1 : 0;
@@ -92,7 +93,7 @@ wire::Task<Replicated> replicate(cluster::Context& context, store::StreamWindow 
   std::set<wire::Address> peers = peers_of(live_disks(context));
   if (terms.shedding) std::erase_if(peers, [&](const wire::Address& peer) { return !context.roll.responsive(peer); });
   const auto listings = co_await assembler::take_stock(context, peers, stream, window);
-  if (!listings || (terms.shedding && !listings->contains(context.self.peer))) co_return Replicated::failed;
+  if (!listings || (terms.staying_only && !listings->contains(context.self.peer))) co_return Replicated::failed;
 
   const Placement placement = place(context, *listings, terms);
   const cluster::Redundancy redundancy(context.ledger());
@@ -105,14 +106,19 @@ wire::Task<Replicated> replicate(cluster::Context& context, store::StreamWindow 
 
   const auto replicate_slice = [&](SliceId slice) -> wire::Task<bool> {
     Stock stock(slice, *listings);
+    // This peer is about to give up what it cannot read at present, which may be the last copy.
+    std::vector<cluster::SegmentKey> unreadable;
+    if (terms.staying_only) unreadable = listings->at(context.self.peer).unreadable[slice % kSlicesPerWindow];
     if (terms.shedding) {
-      std::vector<cluster::SegmentKey> own;
+      std::vector<cluster::SegmentKey> own = unreadable;
       for (const auto& item : listings->at(context.self.peer).slices[slice % kSlicesPerWindow]) own.push_back(item.key);
+      std::ranges::sort(own, std::less<segment::Key>());
       stock.keep_only(own);
     }
     // A segment that nobody listed may have its only copy on a peer that is away.
     const auto is_listed = [&](const segment::Key& key) { return stock.entries().contains(key); };
-    const bool whole = !terms.needed || std::ranges::all_of(terms.needed->slice(slice).keys, is_listed);
+    const bool whole = std::ranges::all_of(unreadable, is_listed) &&
+                       (!terms.needed || std::ranges::all_of(terms.needed->slice(slice).keys, is_listed));
     const std::vector<wire::Address> targets = in_order(context, placement.targets, slice);
     const Stock::Copied copied = co_await stock.copy(context, stream, targets, wanted);
     co_return copied == Stock::Copied::yes&& whole;
@@ -162,9 +168,9 @@ wire::Task<std::optional<WindowsPage>> list_windows(cluster::Context& context, s
   const auto never = [](const cluster::Replies<SummariseWindows>&) { return false; };
   const auto replies = co_await cluster::canvass<SummariseWindows>(context, peers, request, kListTimeout, never);
   if (replies.size() < peers.size()) co_return std::nullopt;
-  std::set<wire::Address> counted = peers_of(live_disks(context, staying_only));
-  std::erase_if(counted, [&](const wire::Address& peer) { return !context.roll.health(peer)->accepting; });
-  co_return page_of(replies, counted, cluster::Redundancy(context.ledger()));
+  Disks counted = live_disks(context, staying_only);
+  std::erase_if(counted, [](const LiveDisk& disk) { return !disk.works; });
+  co_return page_of(replies, peers_of(counted), cluster::Redundancy(context.ledger()));
 }
 
 void serve_windows(cluster::Context& context, const store::SegmentStore& store) {

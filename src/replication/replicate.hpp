@@ -13,8 +13,8 @@ enum class Replicated {
 };
 
 struct Terms {
-  bool staying_only = false;  // a draining peer's copy does not count
-  // Only this peer's segments matter. Its store is filling, so no peer or disk that is slow is waited for.
+  bool staying_only = false;  // this peer is giving its copies up, and no draining peer's count
+  // With that: only this peer's segments matter. Its store is filling, so no peer or disk that is slow is waited for.
   bool shedding = false;
   cluster::Ref<cluster::Manifest> needed;  // by a report to come, so each of its segments must be found
 };

@@ -131,6 +131,10 @@ void SegmentStore::Impl::forget_damaged(const Located& read, bool unreadable) {
   suspects.add(read);
 }
 
+bool SegmentStore::Impl::has_unread_logs() const {
+  return !std::ranges::all_of(logs, [](const auto& log) { return log.second.known; });
+}
+
 void SegmentStore::Impl::reexamine() {
   std::unique_lock lock(mutex);
   for (std::size_t left = suspects.due(); left > 0; --left) {
@@ -153,8 +157,7 @@ void SegmentStore::Impl::reexamine() {
 
 void SegmentStore::Impl::tidy() {
   if (over_quota) probe();
-  const auto is_known = [](const auto& each) { return each.second.known; };
-  if (!std::ranges::all_of(logs, is_known) && recovery.due()) {
+  if (has_unread_logs() && recovery.due()) {
     for (const auto& [number, held] : logs) {
       if (!held.known) recover(number);
     }
@@ -215,15 +218,21 @@ void SegmentStore::tidy() {
 SegmentStore::Listing SegmentStore::list(StreamId stream, SliceId slice) const {
   const std::scoped_lock lock(impl_->mutex);
   const auto found = impl_->slices.find({slice, stream});
-  Listing listing{.blind = !std::ranges::all_of(impl_->logs, [](const auto& log) { return log.second.known; })};
+  Listing listing{.blind = impl_->has_unread_logs()};
   if (found == impl_->slices.end()) return listing;
   const auto is_lacking = [&](segment::Key key) { return found->second.find(key) == nullptr; };
-  const bool hides_any = std::ranges::any_of(found->second.unreadable, is_lacking);
+  std::ranges::copy_if(found->second.unreadable, std::back_inserter(listing.unreadable), is_lacking);
+  const bool hides_any = !listing.unreadable.empty();
   listing.intact = found->second.intact && !hides_any;
   listing.blind |= hides_any;
   listing.headers.reserve(found->second.segments.size());
   for (const Located& each : found->second.segments) listing.headers.push_back(each.entry.header());
   return listing;
+}
+
+bool SegmentStore::has_unread_logs() const {
+  const std::scoped_lock lock(impl_->mutex);
+  return impl_->has_unread_logs();
 }
 
 std::vector<StreamWindow> SegmentStore::windows_before(StreamWindow before, std::size_t limit) const {

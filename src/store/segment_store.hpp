@@ -47,6 +47,7 @@ class SegmentStore {
     std::vector<segment::Header> headers;  // synced segments, by key
     bool intact = true;                    // false if a segment that it listed earlier is damaged, or cannot be read
     bool blind = false;                    // it may have more, which it cannot read at present
+    std::vector<segment::Key> unreadable;  // what it knows of those
   };
   struct Usage {
     std::uint64_t bytes = 0, budget_bytes = 0;
@@ -107,6 +108,8 @@ class SegmentStore {
   // Moves what is not retired of that log to another, and deletes it. If it cannot, the log stays and is not `movable`.
   void compact(std::uint64_t log);
   Listing list(StreamId stream, SliceId slice) const;
+  // Whether it has been unable, since its start, to tell what some log holds.
+  bool has_unread_logs() const;
   // Up to `limit` of the windows that it has segments of and that are not retired, the latest `before` that one first.
   std::vector<StreamWindow> windows_before(StreamWindow before, std::size_t limit) const;
   // Those of the keys that it holds, verified, in the order given. One that is damaged is no longer listed.

@@ -44,6 +44,7 @@ struct SegmentStore::Impl {
   bool crowded() const;
   // Unless it was deleted, or found and restored, while it was being read.
   void forget_damaged(const Located& read, bool unreadable);
+  bool has_unread_logs() const;
   void reexamine();
   // Lists what can be read of a log from an earlier boot, and is not listed yet.
   void recover(std::uint64_t number);

@@ -13,6 +13,11 @@ class FleetHistory : public Fleet {
     for (auto& [address, peer] : peers) peer.kill();
     for (auto& [address, peer] : peers) peer.start();
   }
+  void end_all_jobs() {
+    stage.world.run_for(10 * kSecond);
+    for (auto& [job, source] : sources) source.finish();
+    stage.world.run_for(30 * kSecond);
+  }
   void give_up(const wire::Address& about) {
     const auto is_able = [](const auto& peer) {
       return peer.second.status() && peer.second.status()->why_not_ready.find("ledger") == std::string::npos;
@@ -187,6 +192,35 @@ TEST_F(FleetHistory, AnUnreadableLogOfProposalsStopsNothing) {
   run_again("job0");
   EXPECT_TRUE(within(10, [&] { return is_on_time(); }));
   EXPECT_THAT(disk.list(), testing::Contains(log));
+}
+
+TEST_F(FleetHistory, OutlastsReadErrorsAsAllItsKeepersStart) {
+  end_all_jobs();
+  for (const wire::Address& address : keepers("job0")) {
+    peers.at(address).kill();
+    peers.at(address).disk.unreadable = true;
+    peers.at(address).start();
+  }
+  stage.world.run_for(90 * kSecond);
+  for (auto& [address, peer] : peers) peer.disk.unreadable = false;
+  ASSERT_TRUE(within(60, [&] { return healthy(); }));
+  for (const wire::Address& address : keepers("job0"))
+    EXPECT_EQ(peers.at(address).boot()->reports.runs("job0").back().first, oracle.reports("job0").begin()->first);
+}
+
+TEST_F(FleetHistory, AKeeperWithANewDiskDoesNotAnswerBeforeItsFellowsAreBack) {
+  end_all_jobs();
+  const std::vector<wire::Address> three = keepers("job0");
+  for (auto& [address, peer] : peers) peer.kill();
+  sim::Machine& replaced = peers.at(three[0]);
+  replaced.disk.restore({});
+  for (auto& [address, peer] : peers) {
+    if (address != three[1] && address != three[2]) peer.start();
+  }
+  EXPECT_FALSE(within(120, [&] { return replaced.status()->current; }));
+  for (auto& [address, peer] : peers) peer.start();
+  ASSERT_TRUE(within(30, [&] { return replaced.status()->current; }));
+  EXPECT_EQ(replaced.boot()->reports.runs("job0").back().first, oracle.reports("job0").begin()->first);
 }
 
 }  // namespace

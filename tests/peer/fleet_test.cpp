@@ -1,5 +1,7 @@
 // A cluster that has become a fleet: where its reports are, and what they survive.
+#include "cluster/protocol.hpp"
 #include "peer/fleet_fixture.hpp"
+#include "wire/rpc.hpp"
 
 namespace holdup::peer {
 namespace {
@@ -101,6 +103,20 @@ TEST_F(Fleet, HistoryMovesToNewPeersWhileTheOthersStayReady) {
   }));
   EXPECT_TRUE(std::ranges::any_of(sources, [&](const auto& job) { return keepers(job.first).back() >= "f"; }));
   check_all();
+}
+
+TEST_F(Fleet, NoticesAHungDiskThatHasNoReportsToSave) {
+  for (int i = 1; i < kJobs; ++i) sources.at(fmt::format("job{}", i)).finish();
+  stage.world.run_for(30 * kSecond);
+  const auto keeps = [&](const auto& peer) { return oracle.keeping().serves(peer.first, "job0"); };
+  sim::Machine& hung = std::ranges::find_if_not(peers, keeps)->second;
+  sim::Machine& other = std::ranges::find_if(peers, keeps)->second;
+  ASSERT_TRUE(healthy());
+  hung.boot()->loop.hang_disk_for(20 * kSecond);
+  wire::call(other.boot()->network, hung.address, cluster::Copy{}, kSecond);
+  EXPECT_TRUE(within(8, [&] { return !hung.ready() && !hazards(*other.status()).empty(); }));
+  EXPECT_EQ(hung.status()->why_not_ready, "its disk does not answer");
+  EXPECT_TRUE(within(40, [&] { return healthy(); }));
 }
 
 }  // namespace

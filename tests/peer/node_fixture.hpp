@@ -63,6 +63,7 @@ class NodeFixture : public testing::Test {
   }
   sim::Disk& with_kept_files(sim::Disk& disk) {
     if (!kept_files.empty()) disk.restore(std::exchange(kept_files, {}));
+    disk.unreadable_files = std::exchange(unreadable_files, {});
     return disk;
   }
 
@@ -107,7 +108,8 @@ class NodeFixture : public testing::Test {
   sim::Fabric fabric{world};
   sim::LedgerServer server, other_server;
   Process caller{*this, "caller"};
-  sim::Disk::Image kept_files;  // for the next peer to start
+  sim::Disk::Image kept_files;                // for the next peer to start
+  std::vector<std::string> unreadable_files;  // of those
   std::map<wire::Address, Peer> peers;
 };
 

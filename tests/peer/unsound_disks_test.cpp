@@ -47,5 +47,73 @@ TEST_F(UnsoundDisks, APeerIsNotDrainedOntoOneThatHasFailed) {
   EXPECT_EQ(copies_among({"a", "c", "e"}), 2);
 }
 
+TEST_F(UnsoundDisks, ADrainIsDoneAgainWhenOneThatItCountedOnFails) {
+  run_on({{"a", 200}, {"b", 200}, {"c", 200}, {"d", 200}, {"e", 200}});
+  for (const char* peer : {"a", "b", "d"}) peers.at(peer).segments.append({&item, 1});
+  drain("d");
+  ASSERT_TRUE(run_until([&] { return drained("d"); }, 60 * kSecond));
+  fail_disk_of("b");
+  ASSERT_TRUE(run_until([&] { return !drained("d"); }, 2 * kSecond));
+  ASSERT_TRUE(run_until([&] { return copies_among({"a", "c", "e"}) == 2; }, 10 * kSecond));
+}
+
+TEST_F(UnsoundDisks, AReplacementThatRestartsIsNotReadyUntilItIsFilled) {
+  run_on({{"a", 200}, {"b", 200}, {"c", 200}});
+  world.run_for(60 * kSecond);
+  ending = true;
+  world.run_for(20 * kSecond);
+  start("b");
+  peers.at("b").loop.disk_delay = 100 * kMillisecond;
+  ASSERT_TRUE(run_until([&] { return peers.at("b").reports.range("job").has_value(); }, 10 * kSecond));
+  restart_with_its_disk("b");
+  peers.at("b").loop.disk_delay = 100 * kMillisecond;
+  ASSERT_TRUE(run_until([&] { return peers.at("b").node.status().ready; }, 120 * kSecond));
+  EXPECT_EQ(fewest_copies("job", 0, published(), {"a", "b", "c"}), 2);
+
+  restart_with_its_disk("b");
+  const auto waits_for_copies = [&] { return peers.at("b").node.status().why_not_ready.starts_with("it began with"); };
+  peers.at("b").node.note_pins_doubled(0);
+  EXPECT_FALSE(run_until(waits_for_copies, 10 * kSecond));
+}
+
+TEST_F(UnsoundDisks, PeersAreNotDrainedOfWhatOnlyTheyHaveAndCannotRead) {
+  run_on({{"a", 400}, {"b", 400}, {"c", 400}, {"d", 400}, {"e", 400}});
+  for (const char* peer : {"d", "e"}) {
+    peers.at(peer).segments.append({&item, 1});
+    peers.at(peer).segments.await_from(item.stream, item.header.slice + 1);
+    peers.at(peer).disk.unreadable = true;
+    drain(peer);
+  }
+  EXPECT_FALSE(run_until([&] { return drained("d") || drained("e"); }, 90 * kSecond));
+  for (const char* peer : {"d", "e"}) peers.at(peer).disk.unreadable = false;
+  ASSERT_TRUE(run_until([&] { return drained("d") && drained("e"); }, 120 * kSecond));
+  EXPECT_EQ(copies_among({"a", "b", "c"}), 2);
+}
+
+TEST_F(UnsoundDisks, NorOfLogsThatTheyHaveNotReadSinceTheyStarted) {
+  run_on({{"a", 400}, {"b", 400}, {"c", 400}, {"d", 400}});
+  sim::Disk other(world.random);
+  store::SegmentStore(other, kGiB).append({&item, 1});
+  kept_files = other.image();
+  unreadable_files = other.list();
+  start("d");
+  world.run_for(3 * kSecond);
+  drain("d");
+  EXPECT_FALSE(run_until([&] { return drained("d"); }, 60 * kSecond));
+  peers.at("d").disk.unreadable_files.clear();
+  ASSERT_TRUE(run_until([&] { return drained("d"); }, 120 * kSecond));
+  EXPECT_EQ(copies_among({"a", "b", "c"}), 2);
+}
+
+TEST_F(UnsoundDisks, APeerThatCannotReadIsDrainedIfOthersHaveAllOfIt) {
+  run_on({{"a", 200}, {"b", 200}, {"c", 200}, {"d", 200}});
+  peers.at("d").disk.unreadable_files = peers.at("d").disk.list();
+  std::erase_if(peers.at("d").disk.unreadable_files, [](auto& file) { return !file.starts_with("segments-"); });
+  drain("d");
+  ASSERT_TRUE(run_until([&] { return drained("d"); }, 60 * kSecond));
+  ASSERT_GT(peers.at("d").segments.usage().damaged, 0);
+  EXPECT_EQ(fewest_copies("job", 0, published(), {"a", "b", "c"}), 2);
+}
+
 }  // namespace
 }  // namespace holdup::peer
