@@ -17,8 +17,6 @@ constexpr Nanos kRetryThinAfter = 10 * kSecond;
 // A pass can be long, so it is begun again only when one window has failed for this long.
 constexpr Nanos kRetryWindowFor = 10 * kSecond;
 constexpr Nanos kQuickStep = 300 * kMillisecond;
-// A file that is among the reports from a start with an empty disk until that has been filled, through any restarts.
-constexpr const char* kUnfilledMark = "unfilled";
 
 bool any_unsealed_span(const cluster::Context& context, const std::function<bool(const wire::Span&)>& matches) {
   const cluster::LedgerState& ledger = context.ledger();
@@ -46,8 +44,7 @@ bool is_sealed(const cluster::LedgerState& ledger, store::StreamWindow which) {
 
 Repair::Repair(cluster::Context& context, const store::SegmentStore& segments, store::ReportStore& reports)
     : context_(context), segments_(segments), reports_(reports), lost_at_(context.loop.now()) {
-  if (reports.jobs().empty()) reports.disk().open(kUnfilledMark);
-  scope_.spawn(recover(std::ranges::count(reports.disk().list(), kUnfilledMark) > 0));
+  scope_.spawn(recover());
   scope_.spawn(keep_reviewing());
   scope_.spawn(keep_repairing());
   scope_.spawn(keep_draining());
@@ -172,7 +169,7 @@ std::string Repair::drain_awaits() const {
 }
 
 // A peer with an empty disk stands in for a lost one, so it waits for all that may have been lost with that.
-wire::Task<> Repair::recover(bool began_empty) {
+wire::Task<> Repair::recover() {
   recovering_ = "the windows of a peer that restarted or was lost are being sealed and copied";
   for (bool doubled = false; !doubled;) {
     co_await wire::sleep(context_.loop, kCheckEvery);
@@ -185,10 +182,10 @@ wire::Task<> Repair::recover(bool began_empty) {
   const auto restored = [this] {
     return events_doubled() && context_.roll.own_health().compared == fingerprint(live_disks(context_));
   };
-  while (began_empty && !never_had_a_job() && !restored()) co_await wire::sleep(context_.loop, kCheckEvery);
-  const auto unmark = [&disk = reports_.disk()] { disk.remove(kUnfilledMark); };
+  while (reports_.unfilled() && !never_had_a_job() && !restored()) co_await wire::sleep(context_.loop, kCheckEvery);
+  const auto unmark = [&reports = reports_] { reports.remove_unfilled_mark(); };
   try {
-    if (began_empty) co_await wire::offload(context_.loop, wire::Lane::disk, unmark);
+    if (reports_.note_filled()) co_await wire::offload(context_.loop, wire::Lane::disk, unmark);
   } catch (const Error& error) {
     spdlog::warn("this peer will wait for second copies at its next start too: {}", error.what());
   }

@@ -49,7 +49,7 @@ class Repair {
     bool holds() const { return succeeded && !thin && disks; }
   };
 
-  wire::Task<> recover(bool began_empty);
+  wire::Task<> recover();
   wire::Task<> keep_reviewing();
   wire::Task<> keep_repairing();
   wire::Task<> keep_draining();

@@ -27,6 +27,7 @@ constexpr FileKind kGapFiles{"gap", 1};
 constexpr FileKind kUnreadableFiles{"unreadable", 1}, kSupersededFiles{"superseded", 1};
 // A torn chunk before the others would count as damage to them all, so one is written under this name first.
 constexpr const char* kUnfinishedChunk = "unfinished-reports";
+constexpr const char* kUnfilledMark = "unfilled";
 constexpr std::uint64_t kMaxChunkBytes = 512 * kKiB;
 constexpr std::uint64_t kMinChunksInBudget = 64;
 // Of the budget, for the reports that come while the ledger retires old ones.
@@ -165,6 +166,8 @@ struct ReportStore::Impl {
       }
     }
     for (auto& [group, chunks] : groups) recover(group, std::move(chunks));
+    marked_unfilled = std::ranges::count(disk.list(), kUnfilledMark) > 0;
+    unfilled = marked_unfilled || jobs.empty();
     for (const FileKind& kind : {kUnreadableFiles, kSupersededFiles}) {
       for (const FileName& name : adopt_files(disk, kind)) aside[name.text(kind)] = name;
     }
@@ -357,8 +360,17 @@ struct ReportStore::Impl {
     }
     while (!lists.empty()) {
       const std::scoped_lock lock(disk_mutex);
+      mark_if_unfilled();
       append_some(lists);
     }
+  }
+
+  void mark_if_unfilled() {
+    std::unique_lock lock(mutex);
+    if (!unfilled) return;
+    marked_unfilled = true;
+    lock.unlock();
+    disk.open(kUnfilledMark);
   }
 
   // Syncs a piece of each of the first few lists, and puts what is left of those last.
@@ -460,9 +472,10 @@ struct ReportStore::Impl {
   std::map<std::string, std::deque<Chunk>> unread;                // by group: those whose last could not be read
   std::uint64_t bytes = 0, syncs = 0;
   WindowId evicted_through = 0;
-  std::map<std::string, std::uint64_t> edits;   // by job
-  std::map<std::string, FileName> aside;        // under the first mutex
-  std::unordered_map<std::string, Tail> tails;  // under the second
+  bool unfilled = false, marked_unfilled = false;  // under the second mutex
+  std::map<std::string, std::uint64_t> edits;      // by job
+  std::map<std::string, FileName> aside;           // under the first mutex
+  std::unordered_map<std::string, Tail> tails;     // under the second
 };
 
 ReportStore::ReportStore(Disk& disk, Retention retention) : impl_(std::make_unique<Impl>(disk, retention)) {
@@ -619,6 +632,22 @@ void ReportStore::discard_oldest(const std::string& job) {
 }
 
 Disk& ReportStore::disk() const { return impl_->disk; }
+
+bool ReportStore::unfilled() const {
+  const std::scoped_lock lock(impl_->mutex);
+  return impl_->unfilled;
+}
+
+bool ReportStore::note_filled() {
+  const std::scoped_lock lock(impl_->mutex);
+  impl_->unfilled = false;
+  return impl_->marked_unfilled;
+}
+
+void ReportStore::remove_unfilled_mark() {
+  const std::scoped_lock disk_lock(impl_->disk_mutex);
+  impl_->disk.remove(kUnfilledMark);
+}
 
 bool ReportStore::mending() const {
   const std::scoped_lock lock(impl_->mutex);

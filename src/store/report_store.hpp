@@ -99,6 +99,13 @@ class ReportStore {
   // Deletes one file of a job that other peers keep now. Throws Error.
   void discard_oldest(const std::string& job);
 
+  // Whether it was opened with no reports, in this boot or an earlier one, and `note_filled` has not been called since.
+  // A mark on the disk says so from before the first report.
+  bool unfilled() const;
+  // Returns whether there is a mark to remove.
+  bool note_filled();
+  void remove_unfilled_mark();  // throws Error
+
   // Whether it has damage that is not abandoned, or is `blind`.
   bool mending() const;
   // Whether some job's newest file has not been readable since the start. The job is then not listed, and takes no

@@ -10,7 +10,12 @@ class Reports : public testing::Test {
  protected:
   static constexpr ReportStore::Retention kRetention{.bytes = 64 * kKiB, .windows = 1000};
 
-  void reopen() { store.emplace(disk, kRetention); }
+  Reports() { store->note_filled(); }
+
+  void reopen() {
+    store.emplace(disk, kRetention);
+    store->note_filled();
+  }
   std::pair<WindowId, WindowId> range(const std::string& job) {
     const auto held = store->range(job).value_or(ReportStore::Range{});
     return {held.first, held.last};
