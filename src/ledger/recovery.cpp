@@ -156,7 +156,9 @@ wire::Task<> start_enlisted(wire::Loop& loop, wire::Network& network, Release re
 
 std::vector<Order> plan_recovery(std::vector<Candidate> members, int attempt) {
   std::vector orders(members.size(), Order::found);
-  const auto is_blank = [](const Candidate& member) { return member.log.term <= kFoundingTerm && !member.given_up; };
+  const auto is_blank = [](const Candidate& member) {
+    return member.log.term <= kFoundingTerm && !member.log.unreadable && !member.given_up;
+  };
   if (std::ranges::all_of(members, is_blank)) {
     for (const Candidate& member : members) require_home(member, 0);
     return orders;

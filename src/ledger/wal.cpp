@@ -2,6 +2,7 @@
 
 #include <endian.h>
 #include <isa-l/crc.h>
+#include <spdlog/spdlog.h>
 
 #include <array>
 #include <cstring>
@@ -107,14 +108,19 @@ class LogReader {
 
 LogEnd read_log_end(const std::filesystem::path& etcd_directory) {
   const std::filesystem::path directory = etcd_directory / "member" / "wal";
-  if (!std::filesystem::exists(directory)) return {};
-  std::set<std::filesystem::path> files;
-  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
-    if (entry.path().extension() == ".wal") files.insert(entry.path());
-  }
   LogReader reader;
-  const auto intact = [&](const auto& path) { return reader.read(read_file(path), path == *files.rbegin()); };
-  reader.end.usable = std::ranges::all_of(files, intact) && reader.end.index > 0;
+  try {
+    if (!std::filesystem::exists(directory)) return {};
+    std::set<std::filesystem::path> files;
+    for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+      if (entry.path().extension() == ".wal") files.insert(entry.path());
+    }
+    const auto intact = [&](const auto& path) { return reader.read(read_file(path), path == *files.rbegin()); };
+    reader.end.usable = std::ranges::all_of(files, intact) && reader.end.index > 0;
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("ledger: this member's log cannot be read: {}", error.what());
+    reader.end.unreadable = true;
+  }
   return reader.end;
 }
 

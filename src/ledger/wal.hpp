@@ -21,12 +21,13 @@ struct LogEnd {
   std::uint64_t term = 0, index = 0;  // of the last entry that can be read
   std::uint64_t committed = 0;        // an index that is known to be committed
   bool unpromoted = false;            // a hint that its member may still be a learner, which is no help to a quorum
+  bool unreadable = false;            // so it may go on past `index`
 
   std::pair<std::uint64_t, std::uint64_t> position() const { return {term, index}; }
-  MSGPACK_DEFINE(usable, ledger, term, index, committed, unpromoted)
+  MSGPACK_DEFINE(usable, ledger, term, index, committed, unpromoted, unreadable)
 };
 
-// Blocks. Throws Error if a file cannot be read.
+// Blocks.
 LogEnd read_log_end(const std::filesystem::path& etcd_directory);
 
 }  // namespace holdup::ledger

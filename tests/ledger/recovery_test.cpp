@@ -83,6 +83,10 @@ TEST(Recovery, FoundsOnlyIfNobodyHasSeenAnElection) {
   EXPECT_THROW(plan_recovery({{"a:1", kEmpty}, {"b:1", kEmpty}, {"c:1", kEmpty, true}}, 0), Error);
 }
 
+TEST(Recovery, FoundsNothingOverALogThatCannotBeRead) {
+  EXPECT_THROW(plan(kEmpty, {.unreadable = true}, kEmpty), Error);
+}
+
 TEST(Recovery, WaitsWhenADamagedLogProvesTheOthersBehind) {
   EXPECT_THAT(plan({false, 7, 2, 31, 30}, log_to(2, 30), log_to(2, 9)), ElementsAre(stay, resume, resume));
   EXPECT_THAT(

@@ -138,6 +138,15 @@ TEST_F(Supervision, RecoversFromAPowerCutThatDamagesALog) {
   expect_nothing_lost({0, 1, 2});
 }
 
+TEST_F(Supervision, RecoversWithoutALogThatCannotBeRead) {
+  cluster.kill({0, 1, 2});
+  const std::filesystem::path log = cluster.directory(2) / "etcd/member" / kFirstLog;
+  std::filesystem::remove(log);
+  std::filesystem::create_directory(log);
+  cluster.start({0, 1, 2});
+  expect_nothing_lost({0, 1, 2});
+}
+
 TEST_F(Supervision, RecoversWhenTheLatestLogHasADamagedDatabase) {
   cluster.kill({2});
   write_through(0);
