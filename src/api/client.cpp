@@ -9,6 +9,7 @@
 
 #include "base/descriptor.hpp"
 #include "wire/address.hpp"
+#include "wire/issuer.hpp"
 
 namespace holdup::api {
 namespace {
@@ -21,10 +22,6 @@ std::string describe(httplib::Error error, bool tls) {
       return "timed out connecting";
     case httplib::Error::SSLConnection:
       return "no TLS handshake (it is paused, or runs without credentials)";
-    case httplib::Error::SSLLoadingCerts:
-      return "cannot read the authority in the credentials";
-    case httplib::Error::SSLServerVerification:
-      return "its certificate is not from this authority, or not for this host";
     default:
       return tls ? "no answer" : "no answer (it is paused, or needs --credentials)";
   }
@@ -43,8 +40,41 @@ Client::Receiver append_to(std::string& text) {
   };
 }
 
+// In place of httplib's own, which tells capitals from small letters, and may pass an IP address that the certificate
+// does not name. It must outlive the handshake.
+class CertificateCheck {
+ public:
+  // Without credentials, the system's authorities are trusted.
+  void install(httplib::SSLClient& client, std::string host, const std::optional<wire::Credentials>& credentials) {
+    host_ = std::move(host);
+    SSL_CTX* tls = client.ssl_context();
+    if (!credentials) {
+      SSL_CTX_set_default_verify_paths(tls);
+    } else if (SSL_CTX_load_verify_file(tls, credentials->authority.c_str()) != 1) {
+      throw Unreachable("cannot read the authority in the credentials");
+    }
+    SSL_CTX_set_verify(tls, SSL_VERIFY_PEER, nullptr);
+    SSL_CTX_set_cert_verify_callback(tls, verify, this);
+    client.enable_server_certificate_verification(false);
+  }
+  bool failed() const { return failed_; }
+
+ private:
+  static int verify(X509_STORE_CTX* chain, void* check) {
+    auto& self = *static_cast<CertificateCheck*>(check);
+    self.failed_ =
+        X509_verify_cert(chain) != 1 || !wire::certificate_names(*X509_STORE_CTX_get0_cert(chain), self.host_);
+    return self.failed_ ? 0 : 1;
+  }
+
+  std::string host_;
+  bool failed_ = false;
+};
+
 // httplib's own parser knows only IPv6 addresses without letters.
-std::unique_ptr<httplib::ClientImpl> connection_to(const std::string& url) {
+std::unique_ptr<httplib::ClientImpl> connection_to(const std::string& url,
+                                                   const std::optional<wire::Credentials>& credentials,
+                                                   CertificateCheck& check) {
   static const std::regex kUrl(R"(http(s?)://(?:\[(.+)\]|([^:]+))(?::(\d{1,5}))?)");
   std::smatch parts;
   if (!std::regex_match(url, parts, kUrl) || (parts[4].matched && std::stoi(parts[4]) > UINT16_MAX))
@@ -55,11 +85,9 @@ std::unique_ptr<httplib::ClientImpl> connection_to(const std::string& url) {
   if (!tls) return std::make_unique<httplib::ClientImpl>(host, port);
 
   auto client = std::make_unique<httplib::SSLClient>(host, port);
-  const bool is_number = wire::is_ip_address(host);
-  // httplib's own check of an IP address may pass for one that the certificate does not name.
-  if (is_number) X509_VERIFY_PARAM_set1_ip_asc(SSL_CTX_get0_param(client->ssl_context()), host.c_str());
-  // It also always sends the host as the server's name, and a peer ends the handshake unless that is a proper DNS name.
-  if (is_number || host.find('_') != std::string::npos) {
+  check.install(*client, host, credentials);
+  // httplib always sends the host as the server's name, and a peer ends the handshake unless that is a proper DNS name.
+  if (wire::is_ip_address(host) || host.find('_') != std::string::npos) {
     SSL_CTX_set_info_callback(client->ssl_context(), [](const SSL* ssl, int event, int /*value*/) {
       if (event == SSL_CB_HANDSHAKE_START) SSL_set_tlsext_host_name(const_cast<SSL*>(ssl), nullptr);
     });
@@ -129,7 +157,8 @@ Client::Headers Client::call(const std::string& path, const std::string& body, P
   std::optional<std::stop_callback<HangUp>> on_stop;
   std::optional<NoPipeSignal> shield(std::in_place);
   const std::size_t root = std::min(url_.find('/', url_.find("//") + 2), url_.size());
-  const auto connection = connection_to(url_.substr(0, root));
+  CertificateCheck check;
+  const auto connection = connection_to(url_.substr(0, root), credentials_, check);
   httplib::ClientImpl& client = *connection;
   if (stop.stop_possible())
     client.set_socket_options(
@@ -146,7 +175,6 @@ Client::Headers Client::call(const std::string& path, const std::string& body, P
   request.body = body;
   if (!body.empty()) request.set_header("Content-Type", "application/json");
   if (credentials_) {
-    client.set_ca_cert_path(credentials_->authority.string());
     client.set_bearer_token_auth(credentials_->peer_token.empty() ? credentials_->reader_token
                                                                   : credentials_->peer_token);
   }
@@ -174,6 +202,7 @@ Client::Headers Client::call(const std::string& path, const std::string& body, P
   };
   const httplib::Result result = client.send(request);
   if (failure) std::rethrow_exception(failure);
+  if (check.failed()) throw Unreachable("its certificate is not from this authority, or not for this host");
   if (!result && !hung_up) {
     throw Unreachable(status == 0 ? describe(result.error(), url_.starts_with("https")) : "its answer broke off");
   }

@@ -110,16 +110,20 @@ std::map<std::string, std::string> issue_credentials(const std::vector<std::stri
           {"peer.token", new_token()}};
 }
 
+bool certificate_names(X509& certificate, const std::string& host) {
+  if (is_ip_address(host)) return X509_check_ip_asc(&certificate, host.c_str(), 0) == 1;
+  const auto has = [&](const std::string& name) {
+    return X509_check_host(&certificate, name.data(), name.size(), X509_CHECK_FLAG_NO_WILDCARDS, nullptr) == 1;
+  };
+  const std::string name = host.ends_with('.') ? host.substr(0, host.size() - 1) : host;
+  return has(host) || has(name) || has(std::string(name).replace(0, name.find('.'), 1, '*'));
+}
+
 bool certificate_names(const std::filesystem::path& file, const std::string& host) {
   const Owned<BIO> input(BIO_new_file(file.c_str(), "r"), BIO_free_all);
   const Owned<X509> certificate(input ? PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr) : nullptr, X509_free);
   if (!certificate) throw Error("cannot read a certificate from " + file.string());
-  if (is_ip_address(host)) return X509_check_ip_asc(certificate.get(), host.c_str(), 0) == 1;
-  const auto has = [&](const std::string& name) {
-    return X509_check_host(certificate.get(), name.data(), name.size(), X509_CHECK_FLAG_NO_WILDCARDS, nullptr) == 1;
-  };
-  const std::string name = host.ends_with('.') ? host.substr(0, host.size() - 1) : host;
-  return has(host) || has(name) || has(std::string(name).replace(0, name.find('.'), 1, '*'));
+  return certificate_names(*certificate, host);
 }
 
 }  // namespace holdup::wire

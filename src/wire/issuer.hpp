@@ -1,5 +1,7 @@
 #pragma once
 
+#include <openssl/types.h>
+
 #include <filesystem>
 #include <map>
 #include <string>
@@ -13,8 +15,9 @@ inline constexpr int kCertificateYears = 10;
 // token for each role. The authority's key is thrown away, so nothing else can ever be signed by it. The certificate is
 // good for loopback and for `hosts`, which are names, wildcards, IP addresses or peers' addresses. Throws Error.
 std::map<std::string, std::string> issue_credentials(const std::vector<std::string>& hosts);
-// Whether the certificate in that file is good for `host`, by etcd's rule that a wildcard stands for the first label.
-// Throws Error if it cannot be read.
+// Whether the certificate is good for `host`, by etcd's rule that a wildcard stands for the first label.
+bool certificate_names(X509& certificate, const std::string& host);
+// The same for the one in that file. Throws Error if it cannot be read.
 bool certificate_names(const std::filesystem::path& file, const std::string& host);
 
 }  // namespace holdup::wire

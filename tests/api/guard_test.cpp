@@ -2,8 +2,12 @@
 
 #include <httplib.h>
 
+#include <fstream>
+
+#include "api/client.hpp"
 #include "api/fixture.hpp"
 #include "api/routes.hpp"
+#include "wire/issuer.hpp"
 
 namespace holdup::api {
 namespace {
@@ -106,6 +110,28 @@ TEST(Server, RefusesToStartExposedOrOnATakenPort) {
   using testing::HasSubstr;
   EXPECT_THAT([&] { start("0.0.0.0"); }, testing::ThrowsMessage<Error>(HasSubstr("needs credentials")));
   EXPECT_THAT([&] { start("127.0.0.1"); }, testing::ThrowsMessage<Error>(HasSubstr("in use")));
+}
+
+TEST(Client, ChecksTheAuthorityAndTheHostWhateverItsCase) {
+  TestPeer peer;
+  const auto issue = [&](const char* name) {
+    const std::filesystem::path directory = peer.directory.path() / name;
+    std::filesystem::create_directory(directory);
+    for (const auto& [file, contents] : wire::issue_credentials({})) std::ofstream(directory / file) << contents;
+    return wire::Credentials::load(directory);
+  };
+  const auto own = issue("own"), foreign = issue("foreign");
+  const auto call = [&](const char* bound, const char* host, const std::optional<wire::Credentials>& credentials) {
+    const Server server({.bind_host = bound, .credentials = own, .incident_directory = peer.directory.path() / "other"},
+                        peer.backend);
+    Client(fmt::format("https://{}:{}", host, server.port()), credentials).get("/api/v1/jobs", 30s);
+  };
+  EXPECT_NO_THROW(call("127.0.0.1", "127.0.0.1", own));
+  EXPECT_NO_THROW(call("127.0.0.1", "LocalHost", own));
+  const auto is_refused = testing::ThrowsMessage<Error>(testing::HasSubstr("its certificate is not"));
+  EXPECT_THAT([&] { call("127.0.0.1", "localhost", foreign); }, is_refused);
+  EXPECT_THAT([&] { call("127.0.0.1", "localhost", std::nullopt); }, is_refused);
+  EXPECT_THAT([&] { call("127.0.0.2", "127.0.0.2", own); }, is_refused);
 }
 
 }  // namespace
