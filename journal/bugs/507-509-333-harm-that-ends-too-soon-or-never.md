@@ -33,3 +33,7 @@ once the worker has lived on and a result has come after it. The test is `Elasti
 
 Reports list such a worker for a minute. After the others had ended, the paging clock saw no events and one silent worker, and took the job for dead.
 It now leaves out the workers that the report itself has written off. The test is `HarmClock.AJobThatCarriedOnWithoutAWorkerIsNotHarmedOnceItHasFinished`.
+
+**That fix caused a bug**, which the next tester (a model) found. A killed driver was written off while its executors finished their queues, and so the job no longer paged.
+A worker whose operators nobody else runs is now never written off. The test is `Elastic.AJobHasNotCarriedOnWithoutItsDriverWhileOthersOnlyFinishTheirQueues`.
+Its first form passed without the fix, as its driver received nothing and so counted as a source.

@@ -212,6 +212,26 @@ TEST(Elastic, AJobHasFailedOnlyIfItPutOutNoResultAfterItsLastFailure) {
   }
 }
 
+TEST(Elastic, AJobHasNotCarriedOnWithoutItsDriverWhileOthersOnlyFinishTheirQueues) {
+  Script script(4);
+  for (const Nanos batch : {ms(0), ms(10'100), ms(20'200)}) {
+    for (WorkerId id = 1; id < 4 && batch > 0; ++id) script.message(id, batch - ms(1), 0, batch - id);
+    script.run(0, batch, "plan", 600);
+    for (WorkerId id = 1; id < 4; ++id) {
+      script.wait(id, batch);
+      script.message(0, batch + ms(20), id, batch + ms(21));
+      for (int task = 0; task < 200; ++task) {
+        script.run(id, batch + ms(21 + 50 * task), "task", 100);
+        script.output(id, batch + ms(70 + 50 * task), 100);
+      }
+    }
+    script.wait(0, batch + ms(21), "plan");
+  }
+  script[0].silent_from = ms(22'000);
+  for (WorkerId id = 1; id < 4; ++id) script.add(id, ms(30'300), Kind::end);
+  EXPECT_FALSE(reports(as_elastic(script.cut(35))).back()["state"].contains("written_off"));
+}
+
 TEST(Elastic, AJobWhoseOnlySinkIsLostStaysHarmed) {
   Script script = Stream().write(85);
   script[Stream().sink()].silent_from = ms(12'000);

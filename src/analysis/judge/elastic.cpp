@@ -62,6 +62,17 @@ bool carries_on(const Case& now, const Symptom& symptom) {
          });
 }
 
+// Nobody else runs any of its operators, as with a driver. The others then only finish what it gave them.
+bool has_no_stand_in(const Case& now, WorkerId id) {
+  bool has_worked = false;
+  for (const auto& [op, stage] : now.before.stages) {
+    if (!stage.instances.contains(id)) continue;
+    if (stage.instances.size() > 1 || stage.usual_workers > 1) return false;
+    has_worked = true;
+  }
+  return has_worked;
+}
+
 // The sources that are left send about as much as all of them did.
 bool input_is_taken_over(const Case& now) {
   Ratio sent = 0, usual = 0;
@@ -122,7 +133,8 @@ void follow_losses(const Case& now, Verdict& verdict) {
     losses.back().guessed = true;
     losses.back().certain = false;
     losses.back().excess = 0;
-    const bool is_counted_on = is_awaited[id] || now.seen.workers[id].total(&WorkerSummary::addressed) > 0;
+    const bool is_counted_on =
+        is_awaited[id] || now.seen.workers[id].total(&WorkerSummary::addressed) > 0 || has_no_stand_in(now, id);
     if (!goes_on || is_counted_on || (member.source && !has_input) || silence < kRateSteps * kWindowLength) continue;
     member.write_off(member.silent_slices / kSlicesPerWindow);
     verdict.next.since_end = 0;
