@@ -1,5 +1,6 @@
 #include "api/guard.hpp"
 
+#include <fmt/format.h>
 #include <httplib.h>
 
 #include <fstream>
