@@ -13,6 +13,8 @@
 
 **Wrong guess.** Stale requests in the buffers of closed connections were suspected first. The log showed them all arriving in the first second.
 
+**What failed.** The old excuse for a shrinking backlog was left in at first. Any dip in the delivery times set it off, and delayed the shedding of a real overload, so it was removed. A dip also passed for a new least, so the slowest of the last 6 s is taken.
+
 **Cost.** An overload that begins during an outage sheds up to 9 s later.
 
 **Not run.** `peak_dead_for_a_minute` needs a whole machine.

@@ -9,3 +9,5 @@
 **Tests.** `Overload.EndsForAJobOfAFleetThoughItSendsItsSlicesInBatches`, which failed before. The 50 seeds from 411000000, of which the tester saw ten fail, pass. CI now plays that mode.
 
 **Cost.** None.
+
+**A fault of the simulation.** Three of 60 further seeds then failed. A grouped job's large request, sent during the overload, kept its simulated link blocked for 30 to 43 s after the overload had ended. The links' queues now end with the overload.

@@ -17,6 +17,8 @@ constexpr Nanos kMostLostGroundIfFull = 2 * kSecond;
 // job may lose as much ground as that backlog was long, up to this.
 constexpr Nanos kMostLostGroundInBacklog = 12 * kSecond;
 constexpr Nanos kTrendTime = 2 * kSecond;
+// Deliveries seem quicker while later slices overtake those that have to be sent again.
+constexpr Nanos kLongestDip = 6 * kSecond;
 // How long a job's reports take with no queue is first shown by its first.
 constexpr Nanos kLongestStart = 3 * kSecond;
 
@@ -30,9 +32,9 @@ constexpr WindowId kWaryWindows = 10;
 constexpr Nanos kQueueing = 500 * kMillisecond, kDraining = 200 * kMillisecond;
 constexpr Nanos kDriftPerReport = 10 * kMillisecond, kLongDelay = 4 * kSecond;
 
-void note_trend(std::deque<std::pair<Nanos, Nanos>>& values, Nanos at, Nanos value) {
+void note_trend(std::deque<std::pair<Nanos, Nanos>>& values, Nanos at, Nanos value, Nanos kept_for) {
   values.emplace_back(at, value);
-  while (at - values.front().first > kTrendTime) values.pop_front();
+  while (at - values.front().first > kept_for) values.pop_front();
 }
 
 }  // namespace
@@ -54,20 +56,23 @@ void Pace::note(const Reading& reading) {
     least_per_slice_ = std::min(least_per_slice_.value_or(per_slice) + kDriftPerReport, per_slice);
   }
   delay_ = std::max(own, last_report_delay_);
-  note_trend(delays_, reading.at, delay_);
-  note_trend(deliveries_, reading.at, reading.strain.delay);
+  note_trend(delays_, reading.at, delay_, kTrendTime);
+  note_trend(deliveries_, reading.at, reading.strain.delay, kLongestDip);
   pressed_ = reading.strain.delay >= kSlowDelivery || reading.strain.busy >= kBusy;
   nearly_full_ = reading.strain.delay >= kSlowDelivery || reading.strain.busy >= kNearlyFull;
   full_ = reading.strain.delay >= kSlowDelivery && reading.strain.busy >= kNearlyFull;
 
+  const bool blameless = !pressed_ || reading.upset || raised || starting;
+  const Nanos slowest = reading.strain.delay < kSlowDelivery
+                            ? reading.strain.delay
+                            : std::ranges::max(deliveries_, {}, &std::pair<Nanos, Nanos>::second).second;
+  note_backlog(slowest, blameless);
   // After an outage, the sources' backlog may take all that the cluster has, before any report gains on the present.
-  const bool catching_up = deliveries_.front().second - reading.strain.delay > kTrendTime / 2;
-  const bool blameless = !pressed_ || reading.upset || raised || starting || catching_up;
-  note_backlog(reading.strain.delay, blameless);
-  const Nanos inherited = backlog_ > kMostLostGround && least_delivery_ ? *least_delivery_ : 0;
-  const Nanos earned = std::min(own, reading.sealed_for + 2 * std::max<Nanos>(reading.strain.delay - inherited, 0));
+  const bool has_backlog = backlog_ > kMostLostGround && least_delivery_;
+  const Nanos growth = has_backlog ? std::max<Nanos>(slowest - *least_delivery_, 0) : 0;
+  const Nanos earned = has_backlog ? std::min(own, reading.sealed_for + growth) : own;
   excused_ = blameless ? lateness : std::clamp(excused_, lateness - earned, lateness);
-  lost_ = lateness - excused_;
+  lost_ = std::max(lateness - excused_, growth);
 }
 
 void Pace::note_backlog(Nanos delivery, bool blameless) {

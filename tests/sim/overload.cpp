@@ -19,6 +19,7 @@ void Overload::sustain() {
 
 void Overload::end() {
   survey_time_ = blob_time_ = 0;
+  cluster_.stage.fabric.clear_queues();
   apply();
 }
 

@@ -28,6 +28,8 @@ class Fabric {
   void allow_calls(const wire::Address& from, const wire::Address& to) { bars_.erase(bars_.find({from, to})); }
   // A machine without power refuses nothing: calls to it time out.
   void set_dark(const wire::Address& machine, bool dark);
+  // New requests no longer wait behind those that were sent while `blob_time` was long.
+  void clear_queues() { free_at_.clear(); }
   Nanos draw_delay(const wire::Address& from, const wire::Address& to);
 
   Nanos delay = 200 * kMicrosecond;
