@@ -79,7 +79,8 @@ Response serve_pin(const Call& call, const Pinned& pin) {
   return bundle_response(call.job, pin.windows,
                          pushed_stream([peer = Client(pin.peer, call.services.credentials), job = call.job,
                                         windows = pin.windows, slot = call.services.downloads.take()](
-                                           const traces::ByteSink& sink) { read_pin(peer, job, windows, sink); }));
+                                           const traces::ByteSink& sink) { read_pin(peer, job, windows, sink); },
+                                       call.services.memory.small_bytes()));
 }
 
 // It is written as the client reads it.

@@ -52,6 +52,12 @@ bool lacks_its_incident(const Summary& summary) {
   return summary.incident.empty() && summary.verdict.find(R"("incident":)") != std::string::npos;
 }
 
+// A vector may have twice the room that it uses.
+std::size_t memory_bytes_of(const Summary& summary) {
+  return 2 * sizeof summary + summary.verdict.capacity() + summary.culprit.capacity() +
+         (summary.second.empty() ? 0 : memory_bytes_of(summary.second.front()));
+}
+
 // A step that fails, on a full disk or a damaged report, is taken again in the next round.
 void attempt(const std::function<void()>& step) {
   try {
@@ -127,15 +133,33 @@ bool Index::update_all() {
   return behind;
 }
 
-// The job with the most loses its oldest. Their files stay, for a boot with more memory.
+// Unsaved summaries go first. Then the job with the most history loses its oldest. Their files stay, for a boot with
+// more memory.
 void Index::keep_within_memory() {
   const auto bytes_of = [](const auto& job) { return job.second.history.memory_bytes(); };
   const std::scoped_lock lock(mutex_);
-  for (;;) {
-    std::size_t bytes = 0;
-    for (const auto& job : jobs_) bytes += bytes_of(job);
-    if (bytes <= memory_bytes_ || !std::ranges::max_element(jobs_, {}, bytes_of)->second.history.shorten()) return;
+  used_bytes_ = 0;
+  for (const auto& job : jobs_) used_bytes_ += bytes_of(job) + job.second.kept_bytes;
+  for (auto job = jobs_.begin(); job != jobs_.end() && used_bytes_ > memory_bytes_; ++job) let_go(job->second);
+  while (used_bytes_ > memory_bytes_) {
+    IncidentLog& longest = std::ranges::max_element(jobs_, {}, bytes_of)->second.history;
+    const std::size_t before = longest.memory_bytes();
+    if (!longest.shorten()) return;
+    used_bytes_ -= before - longest.memory_bytes();
   }
+}
+
+void Index::keep(Job& job, Summary summary) {
+  std::exchange(summary.operators, {});
+  const std::size_t bytes = memory_bytes_of(job.kept.emplace_back(std::move(summary)));
+  job.kept_bytes += bytes;
+  used_bytes_ += bytes;
+  if (used_bytes_ > memory_bytes_) let_go(job);
+}
+
+void Index::let_go(Job& job) {
+  std::exchange(job.kept, {});
+  used_bytes_ -= std::exchange(job.kept_bytes, 0);
 }
 
 // Forgets the jobs whose reports have all aged out, also those that did so while this peer was away.
@@ -185,20 +209,23 @@ bool Index::update(const store::ReportStore::Range& range) {
       reports_.read(range.job, job.history.latest().window + 1, kReportsPerStep);
   if (!batch.empty()) is_advancing({range.job, range.first, batch.back().window});
   for (const store::Published& report : batch) {
-    if (report.previous != job.history.latest().window) job.unsaved.clear();
-    if (job.unsaved.empty()) job.before_unsaved = report.previous;
-    job.unsaved.push_back(summarize(report));
+    if (report.previous != job.history.latest().window) job.unsaved = 0;
+    if (job.unsaved == 0) {
+      job.before_unsaved = report.previous;
+      let_go(job);
+    }
+    Summary summary = summarize(report);
     {
       const std::scoped_lock lock(mutex_);
-      job.history.add(job.unsaved.back());
+      job.history.add(summary);
     }
-    std::exchange(job.unsaved.back().operators, {});
     advanced_.notify_all();
     if (WindowId& announced = announced_[range.job]; report.window > announced) {
       announced = report.window;
-      feed_.announce(range.job, report.previous, job.unsaved.back());
+      feed_.announce(range.job, report.previous, summary);
     }
-    if (job.unsaved.size() == kReportsPerFile) save(range.job, job);
+    keep(job, std::move(summary));
+    if (++job.unsaved == kReportsPerFile) save(range.job, job);
   }
   return batch.size() == kReportsPerStep;
 }
@@ -234,7 +261,17 @@ Index::Job Index::load(const store::ReportStore::Range& range, const HarmClock& 
 }
 
 void Index::save(const std::string& name, Job& job) {
-  const SummaryFile file{.job = name, .previous = job.before_unsaved, .summaries = std::exchange(job.unsaved, {})};
+  SummaryFile file{.job = name, .previous = job.before_unsaved, .summaries = std::exchange(job.kept, {})};
+  let_go(job);
+  if (file.summaries.size() < std::exchange(job.unsaved, 0)) {
+    file.summaries.clear();
+    for (WindowId last = job.before_unsaved; last < job.history.latest().window; last = file.summaries.back().window) {
+      const std::vector<store::Published> next = reports_.read(name, last + 1, 1);
+      if (next.empty() || next.front().window > job.history.latest().window) return;  // they have aged out
+      if (file.summaries.empty()) file.previous = next.front().previous;
+      file.summaries.push_back(summarize(next.front()));
+    }
+  }
   const std::string file_name = fmt::format("{}{:012}{}", file_prefix(name), file.summaries.front().window, kSuffix);
   const std::string body = pack(file), sum = checksum(body);
   job.files[file.summaries.back().window] = file_name;

@@ -44,9 +44,11 @@ class Index {
     std::chrono::steady_clock::time_point time;
   };
   struct Job {
-    IncidentLog history;  // only the index's thread changes it, under the lock
-    std::vector<Summary> unsaved;
+    IncidentLog history;      // only the index's thread changes it, under the lock
+    std::size_t unsaved = 0;  // reports
     WindowId before_unsaved = 0;
+    std::vector<Summary> kept;  // the last of those, as memory allows. The others are read again when they are saved
+    std::size_t kept_bytes = 0;
     WindowId first = 0;                     // of the reports that the store held, when it was last looked at
     std::uint64_t edits = 0;                // as in its Range
     std::map<WindowId, std::string> files;  // by last window
@@ -58,6 +60,8 @@ class Index {
   bool update(const store::ReportStore::Range& range);
   std::vector<std::string> files_of(const std::string& job) const;
   Job load(const store::ReportStore::Range& range, const HarmClock& harm);
+  void keep(Job& job, Summary summary);
+  void let_go(Job& job);
   void save(const std::string& name, Job& job);
   void remove(const std::string& file);
   void forget_before(Job& job, WindowId window);
@@ -71,7 +75,8 @@ class Index {
   bool is_wanted_ = false;
   std::map<std::string, Job> jobs_;
   std::map<std::string, Arrival> arrivals_;
-  // Only the index's thread uses the next two.
+  // Only the index's thread uses the next three.
+  std::size_t used_bytes_ = 0;                 // of its memory, about
   std::set<std::string> files_;                // all in the directory, which is too large to list for each job
   std::map<std::string, WindowId> announced_;  // or held from the start
   AnswerFeed feed_;

@@ -11,8 +11,8 @@ namespace {
 
 class Pipe {
  public:
-  explicit Pipe(std::function<void(const traces::ByteSink&)> write)
-      : thread_([this, write = std::move(write)](const std::stop_token& stop) {
+  Pipe(std::function<void(const traces::ByteSink&)> write, std::size_t part_bytes)
+      : part_bytes_(part_bytes), thread_([this, write = std::move(write)](const std::stop_token& stop) {
           std::exception_ptr failure;
           try {
             write([&](std::string_view bytes) { push(bytes, stop); });
@@ -37,12 +37,13 @@ class Pipe {
  private:
   void push(std::string_view bytes, const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
-    changed_.wait(lock, stop, [&] { return buffer_.size() < kMiB; });
+    changed_.wait(lock, stop, [&] { return buffer_.size() < part_bytes_; });
     if (stop.stop_requested()) throw Error("the client has gone");
     buffer_ += bytes;
     changed_.notify_all();
   }
 
+  const std::size_t part_bytes_;  // one part is being sent while the next is written
   std::mutex mutex_;
   std::condition_variable_any changed_;
   std::string buffer_;
@@ -53,8 +54,9 @@ class Pipe {
 
 }  // namespace
 
-Response::Stream pushed_stream(std::function<void(const traces::ByteSink&)> write) {
-  return [pipe = std::make_shared<Pipe>(std::move(write))] { return pipe->pull(); };
+Response::Stream pushed_stream(std::function<void(const traces::ByteSink&)> write, std::size_t ahead_bytes) {
+  return
+      [pipe = std::make_shared<Pipe>(std::move(write), std::min(ahead_bytes / 2 + 1, kMiB))] { return pipe->pull(); };
 }
 
 }  // namespace holdup::api

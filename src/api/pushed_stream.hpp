@@ -6,7 +6,7 @@
 namespace holdup::api {
 
 // Makes a response's stream of a function that writes the body to a sink. The function runs on a thread of its own,
-// at most two megabytes ahead of the client. Its sink throws once the client has gone.
-Response::Stream pushed_stream(std::function<void(const traces::ByteSink&)> write);
+// about so far ahead of the client, and two megabytes at most. Its sink throws once the client has gone.
+Response::Stream pushed_stream(std::function<void(const traces::ByteSink&)> write, std::size_t ahead_bytes = SIZE_MAX);
 
 }  // namespace holdup::api

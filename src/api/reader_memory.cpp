@@ -17,8 +17,10 @@ Refusal no_room() {
 
 }  // namespace
 
+std::size_t ReaderMemory::small_bytes() const { return capacity_ / kSmallReportPart; }
+
 std::optional<std::shared_ptr<void>> ReaderMemory::try_reserve(std::size_t bytes, std::chrono::seconds patience) {
-  if (bytes <= capacity_ / kSmallReportPart) return nullptr;
+  if (bytes <= small_bytes()) return nullptr;
   std::unique_lock lock(mutex_);
   if (!freed_.wait_for(lock, patience, [&] { return used_ == 0 || used_ + bytes <= capacity_; })) return std::nullopt;
   used_ += bytes;

@@ -19,6 +19,8 @@ class ReaderMemory {
   // of the report, and then reads it again. Throws Refusal if no room comes.
   Blob text_of(store::ReportStore& reports, store::Published report, std::string_view before, std::string_view after);
   Blob outline_of(const store::Published& report, std::string_view before, std::string_view after);
+  // What every connection may hold without waiting for room.
+  std::size_t small_bytes() const;
   // The bytes count while the result lives. Throws Refusal if no room comes.
   std::shared_ptr<void> reserve(std::size_t bytes);
 

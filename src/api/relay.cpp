@@ -31,8 +31,8 @@ class Attempt {
   Attempt(const Call& call, std::string keeper, std::shared_ptr<void> slot) : keeper_(std::move(keeper)) {
     const auto begun = std::make_shared<std::promise<Client::Headers>>();
     headers_ = begun->get_future();
-    stream_ = pushed_stream([peer = Client(keeper_, call.services.credentials), path = relayed_path(call.request),
-                             slot = std::move(slot), begun, stop = hang_up_.get_token()](const traces::ByteSink& sink) {
+    const auto fetch = [peer = Client(keeper_, call.services.credentials), path = relayed_path(call.request),
+                        slot = std::move(slot), begun, stop = hang_up_.get_token()](const traces::ByteSink& sink) {
       bool has_begun = false;
       const auto begin = [&](const Client::Headers& theirs) {
         if (!std::exchange(has_begun, true)) begun->set_value(theirs);
@@ -47,7 +47,8 @@ class Attempt {
         if (has_begun) throw;
         begun->set_exception(std::current_exception());
       }
-    });
+    };
+    stream_ = pushed_stream(fetch, call.services.memory.small_bytes());
   }
   ~Attempt() {
     if (stream_) hang_up_.request_stop();
