@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "assembler/publisher.hpp"
+#include "cluster/inability.hpp"
 
 namespace holdup::assembler {
 namespace {
@@ -141,7 +142,18 @@ void Assembler::start_work(const std::string& name, const cluster::Job& job) {
 
 wire::Task<> Assembler::seal(Work& work, std::string name) {
   work.sealing = true;
-  co_await work.sealer.step();
+  std::string failure;
+  try {
+    co_await work.sealer.step();
+  } catch (const cluster::Unable&) {
+    failure = "that keeps failing, or has crashed this peer";
+  } catch (const std::exception& error) {
+    failure = error.what();
+  }
+  if (!failure.empty()) {
+    spdlog::error("cannot seal the next window of job {:?}: {}", name, failure);
+    co_await wire::sleep(context_.loop, kSecond);
+  }
   work.sealing = false;
   stirred_.insert(std::move(name));
 }

@@ -113,7 +113,8 @@ wire::Task<> Publisher::shed() {
 }
 
 void Publisher::only_count(Unanalysed why) {
-  if (spec_.unanalysed == Unanalysed::undecodable) throw Error("even its events cannot be counted");
+  if (starts_afresh_) throw Error("even its events cannot be counted");
+  starts_afresh_ = spec_.unanalysed == Unanalysed::undecodable;
   spec_.unanalysed = spec_.unanalysed == Unanalysed::no ? why : Unanalysed::undecodable;
   spec_.earliest = window_;
   answer_bytes_ = analysis::usual_answer_bytes(workers_);
@@ -143,11 +144,17 @@ wire::Task<> Publisher::work(Gate& gate, const wire::MemoryPool::Lease& lease) {
   }
 }
 
+StreamId Publisher::recorded_as() const {
+  const StreamId stream = manifest_->stream;
+  if (spec_.unanalysed == Unanalysed::no) return stream;
+  if (spec_.unanalysed != Unanalysed::undecodable) return cluster::census_of(stream);
+  return cluster::chore_of(stream, starts_afresh_ ? cluster::Chore::fresh_start : cluster::Chore::head_count);
+}
+
 template <class Step>
 auto Publisher::compute(Step step) {
-  auto guarded = [&crashes = context_.crashes, manifest = manifest_, counting = spec_.unanalysed != Unanalysed::no,
-                  step = std::move(step)] {
-    return counting ? step() : cluster::attempt(crashes, manifest->stream, manifest->spec.window, step);
+  auto guarded = [&crashes = context_.crashes, work = recorded_as(), window = window_, step = std::move(step)] {
+    return cluster::attempt(crashes, work, window, step);
   };
   return wire::offload(context_.loop, wire::Lane::analysis, std::move(guarded), manifest_->stream);
 }
@@ -256,7 +263,7 @@ wire::Task<Publisher::Outcome> Publisher::analyse(Gate& gate, std::size_t leased
 wire::Task<> Publisher::publish() {
   steps_.begin("judging");
   const cluster::Job& job = *pending();
-  const cluster::Ref<cluster::Receipt> head = job.head == 0 ? nullptr : job.reports.at(job.head);
+  const cluster::Ref<cluster::Receipt> head = job.head == 0 || starts_afresh_ ? nullptr : job.reports.at(job.head);
   // A job's last report stays whole in the ledger, for a later run to go on from when the keepers have let it go.
   const bool may_be_last = job.record->sealed == window_ && !job.table->has_sources();
   const bool lodges = context_.ledger().keeping->is_fleet() && !may_be_last;

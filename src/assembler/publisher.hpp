@@ -47,6 +47,8 @@ class Publisher {
   bool is_at_home() const;
   // Takes the inquiry as far as it can without asking. False if it must start again.
   wire::Task<bool> analyse_at_home(Gate& gate);
+  // In the record of crashes, which has each fallback apart.
+  StreamId recorded_as() const;
   template <class Step>
   auto compute(Step step);
   wire::Task<> publish();
@@ -66,6 +68,7 @@ class Publisher {
   std::size_t answer_bytes_ = 0;  // that a round's answers are expected to come to
   SliceId reach_ = 0;
   bool tried_at_home_ = false;
+  bool starts_afresh_ = false;  // the last fallback: the report does not go on from the one before
   Nanos may_shed_at_ = context_.loop.now();
   std::shared_ptr<analysis::Inquiry> inquiry_;
   std::shared_ptr<analysis::Allowance> allowance_;  // for all its rounds

@@ -7,6 +7,7 @@
 #include "base/assert.hpp"
 #include "base/limits.hpp"
 #include "cluster/acceptance.hpp"
+#include "cluster/inability.hpp"
 
 namespace holdup::assembler {
 namespace {
@@ -129,7 +130,10 @@ wire::Task<Attendance> Sealer::call_roll(cluster::Ref<wire::Span> span, const Fe
                       .given_up = fenced.given_up,
                       .polled = awaited_.elastic};
   const bool is_large = std::max(window.segments.size(), job()->table->current().lives.size()) >= kLargeJobWorkers;
-  auto call = [table = job()->table, window = std::move(window)] { return take_attendance(*table, window); };
+  auto call = [table = job()->table, window = std::move(window), &crashes = context_.crashes,
+               work = cluster::chore_of(record->stream, cluster::Chore::sealing)] {
+    return cluster::attempt(crashes, work, window.window, [&] { return take_attendance(*table, window); });
+  };
   if (!is_large) co_return call();
   co_return co_await wire::offload(context_.loop, wire::Lane::analysis, std::move(call));
 }

@@ -14,6 +14,8 @@ namespace holdup::cluster {
 namespace {
 
 constexpr std::uint64_t kDeathsToBar = 2;
+constexpr int kFailuresToGiveUp = 3;
+constexpr std::size_t kMostFailuresKept = 4096;
 // A death this far from the last one's windows has nothing to do with them.
 constexpr WindowId kProbationWindows = 60;
 constexpr std::uint64_t kBarredBitsPerDeath = 4, kMostBarredBits = 16;
@@ -74,6 +76,12 @@ std::uint64_t CrashRecord::deaths_in(StreamId stream, WindowId window) const {
 }
 
 bool CrashRecord::bars(StreamId stream, WindowId window) const { return deaths_in(stream, window) >= kDeathsToBar; }
+
+bool CrashRecord::note_failure(StreamId stream, WindowId window, const std::string& how) {
+  const std::scoped_lock lock(mutex_);
+  if (failures_.size() == kMostFailuresKept) failures_.clear();
+  return ++failures_[{window, stream, how}] >= kFailuresToGiveUp;
+}
 
 CrashRecord::Attempt::Attempt(CrashRecord& record, StreamId stream, WindowId window)
     : record_(record),

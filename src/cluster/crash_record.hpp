@@ -2,8 +2,11 @@
 
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <mutex>
 #include <shared_mutex>
+#include <string>
+#include <tuple>
 #include <vector>
 
 #include "base/descriptor.hpp"
@@ -29,6 +32,8 @@ class CrashRecord {
   explicit CrashRecord(const std::filesystem::path& path = {});
 
   bool bars(StreamId stream, WindowId window) const;
+  // For a failure that is no crash. Returns whether the window has now failed so three times, during this boot.
+  bool note_failure(StreamId stream, WindowId window, const std::string& how);
 
   // Lives on the stack of a thread while that analyses part of a window.
   class Attempt {
@@ -56,8 +61,9 @@ class CrashRecord {
   void count_death(const Entry& under_way);
   std::uint64_t deaths_in(StreamId stream, WindowId window) const;
 
-  Descriptor file_;             // kMaxStreams of Entry for the streams, then one for a crash
-  mutable std::mutex mutex_;    // guards the next
+  Descriptor file_;           // kMaxStreams of Entry for the streams, then one for a crash
+  mutable std::mutex mutex_;  // guards the next two
+  std::map<std::tuple<WindowId, StreamId, std::string>, int> failures_;
   std::vector<Entry> streams_;  // the latest first
   std::mutex turnstile_;        // lets a suspect in while other work keeps coming
   std::shared_mutex running_;

@@ -14,15 +14,19 @@ struct Unable {
   analysis::Unanalysed why;
 };
 
-// Runs a step of a window's analysis, on a lane's thread. An Error or Outgrown is passed on, as it may not recur. Any
-// other failure would, and so would a crash: those throw Unable.
+// Runs a step of the work on a window, on the data at hand. Lacking and Outgrown are passed on, and so is another Error
+// until it has recurred. Any other failure would recur, and so would a crash: those throw Unable.
 template <class Step>
 auto attempt(CrashRecord& crashes, StreamId stream, WindowId window, const Step& step) try {
   CrashRecord::Attempt noted(crashes, stream, window);
   if (!noted.clears(std::cref(step))) throw Unable{analysis::Unanalysed::fault};
   return step();
-} catch (const Error&) {
+} catch (const analysis::Lacking&) {
   throw;
+} catch (const Error& error) {
+  if (!crashes.note_failure(stream, window, error.what())) throw;
+  spdlog::error("the analysis of window {} keeps failing: {}", window, error.what());
+  throw Unable{analysis::Unanalysed::fault};
 } catch (const analysis::Outgrown&) {
   throw;
 } catch (const std::bad_alloc&) {
@@ -32,8 +36,10 @@ auto attempt(CrashRecord& crashes, StreamId stream, WindowId window, const Step&
   throw Unable{analysis::Unanalysed::fault};
 }
 
-// A census that crashes is recorded apart from the analysis, as if it were of another stream.
+// Other work on a window is recorded apart from its analysis, each kind as if it were of another stream.
 constexpr StreamId census_of(StreamId stream) { return ~stream; }
+enum class Chore : StreamId { sealing = 1, head_count = 2, fresh_start = 3, early_answer = 4 };
+constexpr StreamId chore_of(StreamId stream, Chore chore) { return stream ^ static_cast<StreamId>(chore) << 60U; }
 
 // An Ask's answer that stands for Unable begins with the one byte that MessagePack never uses.
 inline constexpr char kUnableMark = '\xC1';

@@ -17,6 +17,10 @@ namespace holdup::cluster {
 
 using wire::PeerRequest;
 
+// Whether times can be worked out from it without an overflow.
+constexpr bool is_window(WindowId window) { return window >= 0 && window < window_at(INT64_MAX / 2); }
+constexpr bool is_slice(SliceId slice) { return slice >= 0 && is_window(window_of(slice)); }
+
 // A live peer's disk. It is another one after each restart, after each loss that repair can make good, and
 // whenever copies come to be counted differently.
 struct LiveDisk {
@@ -105,6 +109,7 @@ struct Poll : PeerRequest<65> {
   WindowId window = 0;
   Nanos grace_used = 0;  // at least, by what two holders of each slice have said
   MSGPACK_DEFINE(stream, window, grace_used)
+  bool is_sound() const { return is_window(window) && is_window(std::abs(window_at(grace_used))); }
 
   struct Reply {
     std::uint64_t boot = 0;
@@ -130,6 +135,7 @@ struct ListSegments : PeerRequest<66> {
   ledger::Revision revision = 0;  // one at which the stream existed
   WindowId statements_from = 0;   // without `fence`: also give the envelopes of the windows from this one to that
   MSGPACK_DEFINE(stream, window, fence, revision, statements_from)
+  bool is_sound() const { return is_window(window); }
 
   using Item = ListedSegment;
   struct Reply {
@@ -149,6 +155,7 @@ struct ListSlice : PeerRequest<74> {
   StreamId stream = 0;
   SliceId slice = 0;
   MSGPACK_DEFINE(stream, slice)
+  bool is_sound() const { return is_slice(slice); }
 
   struct Reply {
     std::vector<ListSegments::Item> segments;  // in order
@@ -162,6 +169,7 @@ struct Fetch : PeerRequest<67> {
   SliceId slice = 0;
   std::vector<SegmentKey> keys;
   MSGPACK_DEFINE(stream, slice, keys)
+  bool is_sound() const { return is_slice(slice); }
 
   struct Reply {
     bool more = false;
@@ -177,6 +185,7 @@ struct Copy : PeerRequest<68> {
   std::vector<SegmentKey> keys;
   std::uint64_t bytes = 0;  // about; 0 if that is not known
   MSGPACK_DEFINE(stream, slice, keys, bytes)
+  bool is_sound() const { return is_slice(slice); }
 
   struct Reply {
     bool fetched = false;  // all of them
@@ -196,6 +205,7 @@ struct Ask : PeerRequest<69> {
   WindowId window = 0;        // whose analysis asks; 0 counts as the next to be published
   bool is_part = false;       // of a split slice, whose walker asks
   MSGPACK_DEFINE(slice, workers, question, only_if_held, window, is_part)
+  bool is_sound() const { return is_slice(slice.slice) && is_window(window) && workers <= kMaxWorkers; }
 
   struct Reply {
     std::string answer;
@@ -212,6 +222,7 @@ struct Recall : PeerRequest<70> {
   bool list = false;       // instead, the next `limit` jobs that it has reports of, by name after `job`
   std::uint64_t home = 0;  // the caller's, as in Ping::Reply
   MSGPACK_DEFINE(job, after, limit, last, list, home)
+  bool is_sound() const { return after < INT64_MAX; }
 
   struct Reply {
     ledger::Revision archived = 0;  // as in Health; 0 unless it is current
@@ -229,6 +240,7 @@ struct ListWindows : PeerRequest<71> {
 
   std::pair<WindowId, StreamId> before;
   MSGPACK_DEFINE(before)
+  bool is_sound() const { return before.first >= 0 && before.first < window_of(INT64_MAX); }
 
   struct Reply {
     std::vector<std::pair<WindowId, StreamId>> windows;

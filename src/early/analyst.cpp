@@ -12,14 +12,10 @@
 namespace holdup::early {
 namespace {
 
-// A crash is recorded as if it were of another stream, so that it bars no report's analysis.
-constexpr StreamId early_work_of(StreamId stream) {
-  return stream ^ StreamId { 1 } << 62U;
-}
-
 template <class Step>
 auto compute(cluster::Context& context, const cluster::Manifest& manifest, Step step) {
-  auto guarded = [&crashes = context.crashes, stream = early_work_of(manifest.stream), window = manifest.spec.window,
+  auto guarded = [&crashes = context.crashes, stream = cluster::chore_of(manifest.stream, cluster::Chore::early_answer),
+                  window = manifest.spec.window,
                   step = std::move(step)] { return cluster::attempt(crashes, stream, window, step); };
   return wire::offload(context.loop, wire::Lane::analysis, std::move(guarded), manifest.stream);
 }

@@ -6,6 +6,7 @@
 
 #include "analysis/report/early_answer.hpp"
 #include "base/assert.hpp"
+#include "cluster/inability.hpp"
 #include "early/ask_around.hpp"
 #include "early/quiet.hpp"
 
@@ -115,7 +116,10 @@ wire::Task<std::optional<Draft>> Chain::look_at(WindowId window) {
 
   Manifests earlier = manifests_before(window);
   auto make = [drafter = drafter_, name = name_, known, window, listings = std::move(listings),
-               before = earlier[window - 1]] { return drafter->draft(name, known, window, listings, before.get()); };
+               before = earlier[window - 1], &crashes = context_.crashes] {
+    return cluster::attempt(crashes, cluster::chore_of(known.record->stream, cluster::Chore::early_answer), window,
+                            [&] { return drafter->draft(name, known, window, listings, before.get()); });
+  };
   Draft draft = co_await wire::offload(context_.loop, wire::Lane::analysis, std::move(make), stream_);
   analysis::WindowSpec& spec = draft.manifest.spec;
   if (since_close(window) < usual_seal_of(known) && (!spec.late.empty() || !draft.reported)) co_return std::nullopt;
@@ -187,6 +191,8 @@ wire::Task<> Chain::advance() {
     draft = co_await look_at(window);
   } catch (const Error& error) {
     spdlog::debug("cannot list window {} of job {:?}: {}", window, name_, error.what());
+  } catch (const cluster::Unable&) {
+    spdlog::debug("cannot draft window {} of job {:?}", window, name_);
   }
   const auto rest = [&](Nanos while_fresh) {
     const bool is_fresh = since_close(window) < cluster::Hearing::kQuietAfter + kUsualSeal;

@@ -231,8 +231,9 @@ wire::Task<> Answerer::put(const cluster::Ask& request, SliceCache::Entry& entry
                      bytes = entry.allowance, stream = request.slice.stream, window = window_of(request.slice.slice)] {
     const auto step = [&] { return slice->answer(question); };
     if (census) return cluster::attempt(crashes, cluster::census_of(stream), window, step);
+    if (counting) return cluster::attempt(crashes, cluster::chore_of(stream, cluster::Chore::head_count), window, step);
     const auto within_allowance = [&] { return analysis::Allowance(bytes).spend(step); };
-    return counting ? step() : cluster::attempt(crashes, stream, window, within_allowance);
+    return cluster::attempt(crashes, stream, window, within_allowance);
   };
   std::string answer;
   try {

@@ -1,5 +1,6 @@
 // Typed calls over a Network. A request is a MessagePack struct with `kType`, `kRole` and a `Reply` struct. Either
 // may have a `std::vector<Blob> blobs`, left out of its MSGPACK_DEFINE, which travels as the frame's blobs.
+// A request with an `is_sound()` reaches its handler only if that holds.
 //
 // Types 1 to 31 are the sources' (source_protocol.hpp), 32 to 63 the ledger's, and the rest are between peers.
 #pragma once
@@ -71,9 +72,16 @@ class Router {
     std::function<Task<Frame>(Frame)> handler;
   };
 
+  template <class Request>
+  static Request sound(Request request) {
+    if constexpr (requires { request.is_sound(); }) {
+      if (!request.is_sound()) throw Error("a request has a number that is out of range");
+    }
+    return request;
+  }
   template <class Request, class Handler>
   static Task<Frame> handle(Handler handler, Frame frame) {
-    auto task = handler(from_frame<Request>(std::move(frame)));
+    auto task = handler(sound(from_frame<Request>(std::move(frame))));
     co_return to_frame(Request::kType, co_await task);
   }
   Task<> dispatch(Role caller, Frame request, Network::Respond respond);

@@ -134,5 +134,12 @@ TEST_F(CrashRecords, AreNotFooledByWindowsThatKillInTurn) {
   EXPECT_TRUE(bars(100));
 }
 
+TEST_F(CrashRecords, GiveAWindowUpWhenItHasFailedThreeTimesAlike) {
+  CrashRecord record;
+  const auto fail = [&](const char* how) { attempt(record, kStream, 100, [how] { throw Error(how); }); };
+  for (const char* how : {"one", "other", "one"}) EXPECT_THROW(fail(how), Error);
+  EXPECT_THROW(fail("one"), Unable);
+}
+
 }  // namespace
 }  // namespace holdup::cluster

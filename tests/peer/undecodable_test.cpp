@@ -8,6 +8,7 @@
 #include "client/delivery/courier.hpp"
 #include "cluster/inability.hpp"
 #include "cluster/manifest.hpp"
+#include "cluster/records.hpp"
 #include "peer/node_fixture.hpp"
 #include "segment/cutter.hpp"
 
@@ -20,7 +21,11 @@ class Undecodable : public NodeFixture {
 
   Undecodable() { courier_.open(kKey, world.now()); }
 
+  // Returns a window in which the analysis, the census and these have each crashed every peer twice.
+  WindowId poison(std::initializer_list<cluster::Chore> chores);
   void check();
+  void check_counting();
+  void check_sealing();
 
   // One event in each slice.
   void run_job_for(Nanos duration) {
@@ -55,7 +60,7 @@ class Undecodable : public NodeFixture {
                           [this](const Blob& segment) { courier_.submit({segment}); }};
 };
 
-void Undecodable::check() {
+WindowId Undecodable::poison(std::initializer_list<cluster::Chore> chores) {
   run_job_for(8 * kSecond);
   const StreamId stream = unpack<cluster::Manifest>(published(0).manifest).stream;
   const WindowId poisoned = window_at(world.now()) + 40;
@@ -64,12 +69,29 @@ void Undecodable::check() {
   for (const StreamId step : {stream, stream, cluster::census_of(stream), cluster::census_of(stream)}) {
     note_crash(step, poisoned);
   }
+  for (const cluster::Chore chore : chores) {
+    for (int crash = 0; crash < 2; ++crash) note_crash(cluster::chore_of(stream, chore), poisoned);
+  }
   for (const char* address : {"a", "b", "c"}) {
     start(address);
     run_job_for(10 * kSecond);
   }
   run_job_for(20 * kSecond);
+  return poisoned;
+}
 
+void Undecodable::check_counting() {
+  const WindowId poisoned = poison({cluster::Chore::head_count, cluster::Chore::fresh_start});
+  EXPECT_EQ(peers.at("a").reports.range("j")->last, poisoned - 1);
+}
+
+void Undecodable::check_sealing() {
+  const WindowId poisoned = poison({cluster::Chore::sealing});
+  EXPECT_EQ(unpack<cluster::JobRecord>(*server.contents().at(cluster::keys::job("j")).value).next, poisoned);
+}
+
+void Undecodable::check() {
+  const WindowId poisoned = poison({});
   EXPECT_EQ(unpack<cluster::Manifest>(published(poisoned).manifest).spec.unanalysed, analysis::Unanalysed::undecodable);
   const auto counted = nlohmann::json::parse(published(poisoned).report());
   EXPECT_EQ(counted["unanalysed"], "fault");
@@ -83,6 +105,14 @@ void Undecodable::check() {
 // In a process of its own, since a peer with a crash file catches signals for good.
 TEST_F(Undecodable, WindowIsCountedFromItsHeadersAndTheJobGoesOn) {
   EXPECT_EXIT((check(), std::_Exit(HasFailure() ? 1 : 0)), testing::ExitedWithCode(0), "");
+}
+
+TEST_F(Undecodable, WindowIsNotCountedAgainOnceThatHasCrashedPeersToo) {
+  EXPECT_EXIT((check_counting(), std::_Exit(HasFailure() ? 1 : 0)), testing::ExitedWithCode(0), "");
+}
+
+TEST_F(Undecodable, WindowIsNotSealedAgainOnceThatHasCrashedPeers) {
+  EXPECT_EXIT((check_sealing(), std::_Exit(HasFailure() ? 1 : 0)), testing::ExitedWithCode(0), "");
 }
 
 }  // namespace
