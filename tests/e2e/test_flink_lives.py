@@ -138,6 +138,18 @@ def test_a_job_that_fails_for_its_checkpoints_has_not_ended(cluster: Cluster, tm
         cluster.wait_for_report(JOB, lambda report: report["verdict"]["kind"] == "restarting")
 
 
+@pytest.mark.xfail(reason="with several restarts in a window, a race decides whether the failures are counted")
+def test_a_job_that_fails_several_times_a_second_is_never_fine(cluster: Cluster, tmp_path: Path) -> None:
+    settings = {"restart-strategy.fixed-delay.delay": "100ms", "restart-strategy.fixed-delay.attempts": 10**5}
+    with Flink(tmp_path, cluster.address, settings | {"taskmanager.numberOfTaskSlots": 2}) as flink:
+        flink.submit(JOB, "Shipments", flink.faults, "keyed")
+        cluster.wait_for_report(JOB, lambda report: report["complete"])
+        flink.set_faults(failing_attempt=0, unopenable_subtask=0)
+        known = int(time.time()) + 8
+        cluster.wait_for_report(JOB, lambda report: report["window"] > known + 10)
+    assert {report["verdict"]["kind"] for report in cluster.reports(JOB, known)[:10]} == {"restarting"}
+
+
 def test_a_querys_literals_stay_in_the_job(cluster: Cluster, tmp_path: Path) -> None:
     with LoneFlink(tmp_path, cluster.address, {"parallelism.default": 1}) as flink:
         flink.run_client("SqlSelect")

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
+import org.apache.flink.api.common.functions.OpenContext;
 import org.apache.flink.api.common.operators.MailboxExecutor;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.connector.sink2.Sink;
@@ -60,6 +61,13 @@ public final class Shipments {
 
   private static final class Weigh extends Step {
     private static final long serialVersionUID = 1;
+
+    @Override
+    public void open(OpenContext context) throws IOException {
+      if (faults.get("unopenable_subtask") == subtask()) {
+        throw new IOException("the scales are gone");
+      }
+    }
 
     @Override
     public Long map(Long parcel) throws IOException {
