@@ -1,5 +1,6 @@
 // What a source's backlog tells: whether the job has less to do, or fails to do it.
 #include "analysis/job_matchers.hpp"
+#include "analysis/numbers.hpp"
 
 namespace holdup::analysis {
 namespace {
@@ -288,6 +289,44 @@ TEST(Batches, WhereInAWindowABatchFallsIsNoFallingBehind) {
 TEST(Batches, ASourceThatHangsWhileItIsBehindIsNamed) {
   const auto cap = [](Nanos now) { return now < ms(40'000) ? 400 : 0; };
   EXPECT_THAT(answers(with_capped_batches(ms(5000), 70, cap), 60), ElementsAre("stopped starved 0"));
+}
+
+// A worker reads 5,000 records a second. Its input is `mean` on average, more for nine seconds and less for six.
+std::vector<Json> with_wavering_input(std::int64_t mean, int windows) {
+  Script script(1);
+  std::int64_t backlog = 500;
+  for (Nanos now = 0; now < windows * kSecond; now += kSliceLength) {
+    backlog += (mean + (now % ms(15'000) < ms(9000) ? 200 : -300)) / kSlicesPerWindow - 500;
+    script.run(0, now, "score", 500);
+    script.output(0, now + kSliceLength - 1, 500);
+    script[0].vitals[now] = {.backlog = backlog + static_cast<std::int64_t>(mix(now, 1) % 50)};
+  }
+  return reports(script, windows);
+}
+
+TEST(Troughs, ABacklogThatWaversAsItGrowsIsAHarm) {
+  const std::vector<Json> all = with_wavering_input(5150, 120);
+  EXPECT_THAT(answers(all, 40), testing::Each(Not(testing::StartsWith("fine"))));
+  EXPECT_THAT(answers(all, 55), ElementsAre("slower slow_operator 0"));
+  EXPECT_THAT(answers(with_wavering_input(5000, 120), 0), testing::Each(Not(testing::StartsWith("slower"))));
+}
+
+TEST(Troughs, PunctualBatchesAreNoGrowthWhereverTheWindowsEnd) {
+  for (const Nanos period : {ms(2100), ms(3100)}) {
+    Script script(1);
+    for (Nanos batch = 0; batch < ms(60'000); batch += period) {
+      Nanos now = batch;
+      for (std::int64_t left = (period - ms(150)) / ms(25); left > 0; --left, now += ms(25)) {
+        script[0].vitals[now] = {.backlog = left};
+        script.run(0, now, "work");
+        script.add(0, now + ms(24), Kind::output);
+      }
+      script[0].vitals[now] = {.backlog = 0};
+      script.wait(0, now);
+    }
+    for (const Json& report : reports(script, 60))
+      ASSERT_THAT(report["verdict"]["text"], Not(HasSubstr("backlog"))) << period;
+  }
 }
 
 }  // namespace

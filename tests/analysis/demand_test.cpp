@@ -63,5 +63,37 @@ TEST(Demand, AMachineIsStillNamedAfterARestOrInAnotherProgram) {
               ElementsAre("slower slow_worker 2"));
 }
 
+TEST(Demand, ASlowMachineStaysNamedFromStageToStage) {
+  std::vector<Submission> stages;
+  for (int from = 0; from < 60; from += 6) {
+    Tasks tasks = with_slow_worker("step " + std::to_string(from), 18);
+    tasks.counts = Tasks::Counts::never;
+    stages.push_back({from, from + 5, tasks});
+  }
+  const std::vector<Json> all = on_demand(stages, 60);
+  EXPECT_THAT(answers(all, 2, 18), kWell);
+  EXPECT_THAT(answers(all, 22, 59), testing::Each(testing::EndsWith("slow_worker 2")));
+  EXPECT_EQ(all[57]["health"]["state"], "slower");
+}
+
+// After a first program, the last task of the next one never ends.
+std::vector<Json> with_hung_task(int tasks) {
+  Script script = Tasks().write(0);
+  Nanos now = 0;
+  script[0].vitals[now].backlog = 8;
+  for (int round = 0; now < ms(12'000); ++round) now = Tasks().write_round(script, round, now);
+  if (tasks > 1) now = Tasks{.partitions = tasks - 1, .op = "store"}.write_round(script, 0, now);
+  script.message(0, now, 2, now + kHop);
+  script.run(2, now + kHop, "store");
+  script.wait(0, now);
+  script[0].vitals[now].backlog = 1;
+  return reports(as_elastic(script.cut(40)));
+}
+
+TEST(Demand, ATaskThatHangsInANewStageGetsNoAllClear) {
+  EXPECT_THAT(answers(with_hung_task(9), 21), testing::Each(testing::EndsWith("slow_worker 2")));
+  EXPECT_THAT(answers(with_hung_task(1), 21), testing::Each(Not(testing::StartsWith("fine"))));
+}
+
 }  // namespace
 }  // namespace holdup::analysis

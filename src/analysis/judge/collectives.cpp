@@ -60,7 +60,7 @@ class Collectives : WaitGraph {
       entered[{last(id).peer, last(id).op}].push_back(id);
       waited = std::min(waited, waiting(id));
     }
-    if (entered.empty() || waited < now_.overdue()) return {};
+    if (entered.empty() || waited < now_.overdue() || may_lack_a_member()) return {};
     const auto size_of = [](const auto& entry) { return entry.second.size(); };
     const auto& [call, members] = *std::ranges::max_element(entered, {}, size_of);
     const std::uint32_t group = call.first;
@@ -75,6 +75,14 @@ class Collectives : WaitGraph {
     }
     finding.detail = {group};
     return {finding};
+  }
+
+ private:
+  // Until collectives have shown who their members are, a worker that is at work may be on its way to its first.
+  bool may_lack_a_member() const {
+    const auto is_on_its_way = [](const Member& member) { return member.groups.empty() && member.busy >= kAlike; };
+    return std::ranges::any_of(now_.members, is_on_its_way) &&
+           std::ranges::none_of(now_.members, [](const Member& member) { return member.entries.is_regular(); });
   }
 };
 

@@ -1,5 +1,7 @@
 #include "analysis/judge/demand.hpp"
 
+#include "analysis/judge/speeds.hpp"
+
 namespace holdup::analysis {
 namespace {
 
@@ -58,6 +60,73 @@ void forget_pace(Member& member) {
   member.receives = receives;
 }
 
+// How a machine compares with its like does not depend on the work.
+void keep_machines_costs(const Past& before, std::vector<Member>& members) {
+  const auto main = std::ranges::max_element(before.stages, {}, [](const auto& stage) {
+    return stage.second.lessons >= kLeastPast ? stage.second.usual_busy / (1 + stage.second.unseen) : 0;
+  });
+  if (main == before.stages.end() || main->second.lessons < kLeastPast || main->second.usual_workers < 2) return;
+  for (const auto& [id, instance] : main->second.instances) {
+    Ratio& earlier = members.at(id).earlier_cost;
+    earlier = std::clamp(instance.dearer.first, kOne, earlier > 0 ? std::max(earlier, kOne) : kMaxAmount);
+  }
+}
+
+Past begin_again(const Case& now) {
+  Past next{.members = now.members, .arrears = now.arrears};
+  std::ranges::for_each(next.members, forget_pace);
+  keep_machines_costs(now.before, next.members);
+  return next;
+}
+
+// The old stages may turn out to be one part of a longer step. Of the new ones, only the runs so far are known.
+void keep_recent_stages(const Case& now, const Past& measured, Past& next) {
+  for (const auto& [op, stage] : measured.stages) {
+    const auto before = now.before.stages.find(op);
+    if (before != now.before.stages.end() && has_run_lately(now, before->second)) {
+      next.stages.insert(*before);
+    } else if (stage.unseen == 0) {
+      next.stages[op] = {.instances = stage.instances, .counts_records = stage.counts_records};
+    }
+  }
+}
+
+// The evidence against a machine that was slower than its like before the work changed still holds.
+Verdict with_slow_machines(const Case& now, Verdict verdict, Past next) {
+  const auto was_suspect = [&](const Finding& finding) {
+    return finding.culprit.kind == Trouble::slow_worker && !finding.certain &&
+           std::ranges::any_of(now.before.tracks, [&](const Track& old) { return old.finding().overlaps(finding); });
+  };
+  std::ranges::copy_if(verdict.next.tracks, std::back_inserter(next.tracks), was_suspect, &Track::finding);
+  const auto accused = std::ranges::find_if(next.tracks, &Track::accused);
+  if (accused == next.tracks.end() || verdict.findings.empty() ||
+      !accused->finding().overlaps(verdict.findings.front()))
+    return {.health = Verdict::Health::fine, .next = std::move(next)};
+  next.incident = verdict.next.incident;
+  next.claims = verdict.next.claims;
+  next.harmed = verdict.next.harmed;
+  verdict.second.reset();
+  verdict.next = std::move(next);
+  return verdict;
+}
+
+// A stage may be over before it has taught anything, but for a task that hangs or crawls. That task is set beside those
+// that other workers have finished.
+void measure_by_first_runs(const Case& now, Past& next) {
+  for (auto& [op, stage] : next.stages) {
+    if (stage.lessons > 0 || stage.unseen > 0) continue;
+    const Like like(stage);
+    if (like.cost.values.size() < 2) continue;
+    if (stage.usual_cost == 0)
+      std::tie(stage.usual_cost, stage.usual_size) = std::tie(like.cost.typical, like.size.typical);
+    stage.usual_workers = std::max(stage.usual_workers, static_cast<int>(stage.instances.size()));
+    for (const auto& [id, instance] : stage.instances) {
+      if (now.seen.running_for(now.seen.workers[id]) < instance.longest && !now.accuses(PieceId(id, kNobody)))
+        stage.usual_longest = std::max(stage.usual_longest, instance.longest);
+    }
+  }
+}
+
 }  // namespace
 
 bool is_at_rest(const Case& now) {
@@ -70,21 +139,18 @@ void allow_for_demand(const Case& now, Verdict& verdict) {
   if (dispatcher == nullptr || now.is_blind() || std::ranges::any_of(verdict.findings, is_in_a_machine)) return;
   const bool rests = is_at_rest(now);
   const bool rests_long = rests && now.seen.waiting_for(*dispatcher) >= std::max(kLongRest, now.overdue());
-  Past next;
   if (rests && !rests_long && may_be_lack_of_work(verdict)) {
-    next = now.before;
-    next.members = now.members;
-  } else if (rests_long || has_other_work(now, verdict.next)) {
-    // They may turn out to be one part of a longer step.
-    next.stages = now.before.stages;
-    std::erase_if(next.stages, [&](const auto& stage) { return rests_long || !has_run_lately(now, stage.second); });
-    next.members = now.members;
-    std::ranges::for_each(next.members, forget_pace);
-  } else {
-    return;
+    verdict = {.health = Verdict::Health::fine, .next = now.before};
+    verdict.next.members = now.members;
+    verdict.next.arrears = now.arrears;
+  } else if (rests_long) {
+    verdict = {.health = Verdict::Health::fine, .next = begin_again(now)};
+  } else if (has_other_work(now, verdict.next)) {
+    Past next = begin_again(now);
+    keep_recent_stages(now, verdict.next, next);
+    verdict = with_slow_machines(now, std::move(verdict), std::move(next));
   }
-  next.arrears = now.arrears;
-  verdict = {.health = Verdict::Health::fine, .next = std::move(next)};
+  measure_by_first_runs(now, verdict.next);
 }
 
 }  // namespace holdup::analysis

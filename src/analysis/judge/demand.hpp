@@ -2,7 +2,8 @@
 //
 // Such a job is elastic, and has a *dispatcher*: a worker that takes the others' answers, and alone tells how much work
 // is unfinished as its backlog. To have been given nothing is then no fault. Nor is the pace of one program the measure
-// of the next, so the job's past begins again with other work, and after a long rest.
+// of the next, so the job's past begins again with other work, and after a long rest. What is known of its machines
+// stays.
 #pragma once
 
 #include "analysis/judge/verdict.hpp"

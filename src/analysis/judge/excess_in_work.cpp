@@ -15,6 +15,7 @@ struct Contrast {
   Ratio part = kOne;     // of its time, that this concerns
   Ratio hidden = 0;      // the part of its busy time that counts if the walk has missed it
   bool is_role = false;  // so only a change counts
+  Ratio earlier = 0;     // its factor in the job's earlier work, if that is known
 };
 
 // Of one worker, over its operators.
@@ -177,8 +178,8 @@ class WorkJudge {
     const auto lost = [&](Ratio of, Ratio expected) {
       return times(times(of, part), beyond(contrast.factor, std::max(kOne, expected)));
     };
-    const Bias bias =
-        now_.has_past() && !was_always_last(id, instance) ? contrast.bias : Bias{contrast.factor, contrast.factor};
+    const Ratio at_first = contrast.earlier > 0 ? contrast.earlier : contrast.factor;
+    const Bias bias = now_.has_past() && !was_always_last(id, instance) ? contrast.bias : Bias{at_first, at_first};
     // Work that goes to the least loaded, or is hedged, keeps the path off a worker that has always been far slower.
     const Ratio busy = of_window(instance.busy);
     const bool is_avoided = contrast.hidden == kOffPath && contrast.bias.first >= kManyRuns * kOne &&
@@ -271,6 +272,7 @@ class WorkJudge {
     // The same work may be cut into fewer runs, as by a rank with fewer neighbours.
     contrast.is_role = (share > kAllowance / 4 && is_lesser(like, id) && has_another_role(op, stage, id)) ||
                        (no_busier && !stage.counts_records && !pauses);
+    contrast.earlier = now_.members[id].earlier_cost;
     if (!add(id, instance, contrast, sum)) return;
     sum.finding.op = op;
     sum.finding.unlike_work = undecided || smaller;

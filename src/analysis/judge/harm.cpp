@@ -49,20 +49,31 @@ bool is_grossly_slower(const Case& now, const Symptom& symptom) {
          std::ranges::none_of(now.seen.workers, is_ending);
 }
 
+// Nothing comes out of the job, and no worker does more than go on with a long run.
+bool is_without_progress(const Case& now) {
+  return now.seen.total(&WorkerSummary::outputs) == 0 && std::ranges::all_of(now.seen.ids(), [&](WorkerId id) {
+           return now.members[id].busy < kCollapsed || now.seen.running_for(now.seen.workers[id]) >= now.overdue();
+         });
+}
+
 // Its figures would speak against an all-clear, though they may be chance.
 bool is_in_doubt(const Case& now, const Verdict& verdict) {
   const Symptom& symptom = verdict.symptom;
   if (std::ranges::none_of(now.members, &Member::is_alive)) return false;
-  if (verdict.next.supply.has_fallen()) return true;
+  if (verdict.next.supply.has_fallen() || verdict.may_fall_behind) return true;
   // With no past, a stop cannot be called a harm. While a run goes on, it may only be a step that is longer than so
   // far.
   if (symptom.stopped && !now.has_past() && now.longest_running < kPatience) return true;
+  if (!now.has_past() && now.longest_running >= kLearning * kWindowLength && is_without_progress(now)) return true;
   // A harm is not known to be over until something comes out again.
   if (now.before.harmed && symptom.throughput == 0) return true;
   // Without outputs, the first such window may be the beginning of another phase.
   if (now.before.job.slow_for == 0 && !symptom.since_output) return false;
   const bool halved = now.is_flat_out() && symptom.throughput.value_or(kOne) <= kAlike;
-  return symptom.in_doubt || (halved && (symptom.is_unheard_of() || verdict.next.harm.throughput <= kAlike));
+  const bool stays_far_below = now.before.job.slow_for > 0 && symptom.below_worst >= kGross &&
+                               times(symptom.throughput.value_or(kOne), kGross) <= kOne;
+  return symptom.in_doubt || stays_far_below ||
+         (halved && (symptom.is_unheard_of() || verdict.next.harm.throughput <= kAlike));
 }
 
 Verdict::Health health_of(const Case& now, const Verdict& verdict) {
@@ -76,7 +87,7 @@ Verdict::Health health_of(const Case& now, const Verdict& verdict) {
     return is_in_doubt(now, verdict) ? unknown : fine;
   }
   const Finding& finding = verdict.findings.front();
-  if (verdict.in_recess) return fine;
+  if (verdict.in_recess) return verdict.hides_a_fault() ? unknown : fine;
   // It may be another phase of the job.
   const Trouble kind = finding.culprit.kind;
   if (finding.guessed && (kind == Trouble::slow_operator || kind == Trouble::unexplained)) return unknown;

@@ -1,9 +1,9 @@
 #include "analysis/judge/incident.hpp"
 
+#include "analysis/judge/recess.hpp"
+
 namespace holdup::analysis {
 namespace {
-
-constexpr int kLongestBurst = 4;  // windows
 
 // Whether a stage is slow in another way than it was: in waits for something, or in its own work.
 bool is_otherwise_slow(const Finding& a, const Finding& b) {
@@ -39,67 +39,10 @@ bool same_fault(const Case& now, const Finding& a, const Finding& b) {
   return a.overlaps(b) || (runs_on && near_origin && now.share_a_machine(a.witness, b.witness));
 }
 
-// Returns whether the verdict is a habitual stop, and no longer than twice its usual.
-bool follow_recess(const Case& now, Verdict& verdict) {
-  Recess& recess = verdict.next.recess;
-  const Finding* finding = verdict.findings.empty() ? nullptr : &verdict.findings.front();
-  const bool stands = finding != nullptr && is_standing(*finding) && !finding->certain;
-  if (finding == nullptr || stands) {
-    if (recess.first > 0 && recess.so_far <= kMemory && (recess.length == 0 || recess.so_far <= 2 * recess.length))
-      recess.length = std::max(recess.length, recess.so_far);
-    recess.so_far = 0;
-    return false;
-  }
-  recess.so_far = std::min(recess.so_far, kMostLessons) + 1;
-  const Culprit& culprit = finding->culprit;
-  if (culprit.is_accused() || culprit.is_link() || culprit.kind == Trouble::restarting || !finding->cycle.empty() ||
-      verdict.falls_behind)
-    return false;
-  const int age = std::max(now.before.age - recess.so_far + 1, 1);
-  // A burst of work, as when windows fire, delays results without stopping them.
-  const bool is_burst = culprit.kind == Trouble::slow_operator && finding->cause != Cause::blocked;
-  const bool stops = finding->certain || verdict.symptom.stopped;
-  const bool outweighs = stops && recess.is_burst && !recess.habitual && recess.length > 0 && finding->op != recess.op;
-  if ((recess.first == 0 && (stops || is_burst)) || outweighs)
-    recess = {.first = age, .so_far = recess.so_far, .op = finding->op, .is_burst = !stops};
-  const bool stalls = culprit.kind == Trouble::stalled;
-  if (recess.length == 0) {
-    recess.stalls |= stalls;
-    return false;
-  }
-  const bool elsewhere =
-      !finding->op.empty() && !recess.op.empty() && finding->op != recess.op && !(recess.is_burst && is_burst);
-  if (elsewhere || (stalls && !recess.stalls)) return false;
-  // A long stop in which no operator works and input does not lack is an outage, however often it comes.
-  if (culprit.kind == Trouble::unexplained && recess.op.empty() && recess.length > kLearning) return false;
-  // A harm that follows hard on an accusation is part of that.
-  const Incident& last = now.before.incident;
-  if (last.finding.culprit.is_accused() && !last.standing && last.calm <= kRateSteps * now.span) return false;
-  if (!recess.habitual) {
-    const int period = age - recess.first;
-    recess.habitual = recess.first <= times(period, kGross) + 1 &&
-                      (!recess.is_burst || recess.length <= std::min(kLongestBurst, (period + 1) / 2));
-    // It came too late to be the job's way.
-    if (!recess.habitual) recess.first = kMostLessons;
-  }
-  return recess.habitual && recess.so_far <= 2 * recess.length + 1;
-}
-
-// A burst passes through several stages, and may be over before any of them stands out.
-Finding as_burst(const Recess& recess, const Finding& shown) {
-  const std::string& op = shown.op.empty() ? recess.op : shown.op;
-  return {
-      .culprit{.kind = Trouble::slow_operator, .op = op},
-      .op = op,
-      .evidence{"burst_ms", recess.so_far * kWindowLength / kMillisecond, recess.length * kWindowLength / kMillisecond},
-      .excess = std::max<Ratio>(shown.excess, 1),
-      .cause = Cause::more_work};
-}
-
 // The job's throughput shows what a new fault leaves of its speed. Of any other, the path gives a guess.
 void follow_pace(const Case& now, const Verdict& verdict, Incident& incident) {
   const Finding& finding = verdict.findings.front();
-  if (verdict.fading && incident.pace > 0) return;
+  if ((verdict.fading || verdict.hides_a_fault()) && incident.pace > 0) return;
   const bool shows = !is_standing(finding) && verdict.symptom.throughput;
   const Ratio left = shows ? *verdict.symptom.throughput : kOne - verdict.cost;
   // Results may all but cease for a moment, but no fix gains more than the culprit is slow.
@@ -119,15 +62,7 @@ void follow_pace(const Case& now, const Verdict& verdict, Incident& incident) {
 
 void follow_incident(const Case& now, Verdict& verdict) {
   Incident& incident = verdict.next.incident;
-  verdict.in_recess = follow_recess(now, verdict);
-  if (verdict.in_recess) {
-    const Recess& recess = verdict.next.recess;
-    if (recess.is_burst && !verdict.findings.front().certain)
-      verdict.findings = {as_burst(recess, verdict.findings.front())};
-    verdict.findings.front().since_start = 0;
-    verdict.cost = std::min(verdict.cost, ratio(recess.length, recess.first + recess.length));
-    if (!incident.standing) incident = {};
-  }
+  allow_for_recess(now, verdict);
   if (verdict.findings.empty()) {
     if (incident.began != 0 && ++incident.calm > kIncidentGap) incident = {};
     return;

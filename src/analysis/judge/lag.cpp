@@ -10,6 +10,9 @@ namespace {
 // Stands for the system that a source reads, where its waits do not name one.
 constexpr std::string_view kInput = "input";
 
+// Troughs that rise by less than this part of what is read meanwhile are level.
+constexpr Ratio kLeastGrowth = percent(1) / 2;
+
 bool is_outside(std::string_view op) { return !split_op(op).system.empty(); }
 
 // Time in a wait is counted only once that ends.
@@ -19,6 +22,7 @@ bool is_long_idle(const Case& now, const WorkerFacts& worker) {
 
 struct Intake {
   std::int64_t backlog = 0, read = 0;
+  std::int64_t least = 0;         // of the backlog within the window, as batches may come and go in that time
   bool rests = false;             // a source has had time to spare
   std::vector<WorkerId> sources;  // that tell their backlog, the one with most first
 };
@@ -29,6 +33,7 @@ Intake intake_of(const Case& now) {
     const WorkerFacts& worker = now.seen.workers[id];
     if (!worker.vitals.backlog || !now.members[id].is_live()) continue;
     intake.backlog = bounded(intake.backlog + *worker.vitals.backlog);
+    intake.least = bounded(intake.least + worker.least_backlog);
     intake.read = bounded(intake.read + records_read(worker));
     intake.rests |= of_window(worker.total(&WorkerSummary::idle)) >= kCollapsed || is_long_idle(now, worker);
     intake.sources.push_back(id);
@@ -50,12 +55,13 @@ bool climbs(const Case& now, const Intake& intake, Climb& climb) {
     climb.batch -= climb.batch / kLearning;
   }
   climb.unread &= intake.read == 0;
-  if (intake.backlog > climb.peak && sources == climb.sources) {
+  const bool worked_off = climb.peaks > 0 && intake.least <= climb.start + (climb.peak - climb.start) / kLearning;
+  if (intake.backlog > climb.peak && sources == climb.sources && !worked_off) {
     climb.peak = intake.backlog;
     climb.peaks = std::min(climb.peaks, kMostLessons) + 1;
     climb.since_peak = 0;
   } else if (++climb.since_peak > kRateSteps * now.span || intake.backlog <= climb.start || sources != climb.sources ||
-             taken) {
+             taken || worked_off) {
     climb = {.start = intake.backlog, .peak = intake.backlog, .sources = sources, .batch = climb.batch};
   }
   if (climb.is_next_batch()) return false;
@@ -64,6 +70,38 @@ bool climbs(const Case& now, const Intake& intake, Climb& climb) {
                                 : climb.peaks >= (intake.rests ? 2 * kTrustAfter : kRateSteps) * now.span ||
                                       (now.before.stopped && now.before.harmed);
   return beyond_doubt && climb.peaks >= kRateSteps && climb.since_peak <= now.span;
+}
+
+// A lull that is far shorter than the others is only a ripple, and one that is far longer makes ripples of them.
+void end_lull(Waves& waves) {
+  if (waves.since_peak == 0 || 2 * waves.since_peak < waves.lull) return;
+  const std::int64_t growth = waves.low - waves.trough;
+  const bool rose = waves.since_peak <= 2 * waves.lull && growth > times(waves.read, kLeastGrowth);
+  waves.rises = rose ? std::min(waves.rises, kMostLessons) + 1 : 0;
+  if (!rose) waves.first = waves.low;
+  waves.trough = waves.low;
+  waves.growth = growth / std::max(waves.windows, 1);
+  waves.lull = std::max(waves.lull, waves.since_peak);
+  waves.read = waves.windows = 0;
+}
+
+// Input that wavers leaves a job time to gain on it, so only the troughs of its backlog tell whether it keeps up.
+void follow_waves(const Intake& intake, Waves& waves) {
+  const int sources = static_cast<int>(intake.sources.size());
+  if (intake.least <= waves.start || sources != waves.sources || waves.since_peak * kWindowLength > kLongestPhase) {
+    waves = {.start = intake.least, .peak = intake.least, .low = intake.least, .sources = sources};
+    return;
+  }
+  waves.windows = std::min(waves.windows, kMostLessons) + 1;
+  waves.read = bounded(waves.read + intake.read);
+  waves.low = std::min(waves.low, intake.least);
+  if (intake.least <= waves.peak) {
+    ++waves.since_peak;
+    return;
+  }
+  end_lull(waves);
+  waves.peak = waves.low = intake.least;
+  waves.since_peak = 0;
 }
 
 // A batch ends with the first window in which nothing is read. Returns whether the batches leave ever more, beyond what
@@ -260,7 +298,13 @@ void take_backlog(const Case& now, Verdict& verdict) {
   if (verdict.findings.empty() && intake.read > 0)
     verdict.next.usual_read =
         now.learn(now.before.usual_read, intake.read / std::ssize(intake.sources), now.before.lessons);
-  verdict.falls_behind = climbs(now, intake, climb);
+  Waves& waves = verdict.next.waves;
+  follow_waves(intake, waves);
+  const std::int64_t in_hand = scale(intake.read, now.overdue(), kWindowLength);
+  const bool is_steep = climbs(now, intake, climb), swells = waves.keeps_rising() && intake.read > 0;
+  verdict.falls_behind = is_steep || (swells && waves.rises > 1 && waves.trough - waves.first >= in_hand);
+  verdict.may_fall_behind = (climb.is_rising() && !climb.is_next_batch() && kRateSteps * intake.backlog >= in_hand) ||
+                            (swells && waves.low - waves.start >= in_hand);
   if (leaves_more(intake, verdict.next.leftover)) return take_leftover(verdict);
   if (!verdict.falls_behind) return excuse_less_input(now, intake, verdict);
   const std::optional<std::string> slow_fetch = slow_fetch_of(now, intake.sources.front());
@@ -273,7 +317,7 @@ void take_backlog(const Case& now, Verdict& verdict) {
     if (!follows && !new_fetch && !says_little(named)) return;
   }
   Finding finding = explain_backlog(now, intake, slow_fetch).value_or(Finding());
-  const std::int64_t growth = (climb.peak - climb.start) / climb.peaks;
+  const std::int64_t growth = is_steep ? (climb.peak - climb.start) / climb.peaks : waves.growth;
   finding.evidence = {"backlog_growth", growth, intake.read};
   name_as_lag(finding, intake.read > 0 ? beyond(intake.read + growth, intake.read) : 0, verdict);
 }

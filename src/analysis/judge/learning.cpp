@@ -16,16 +16,30 @@ bool is_filling(const Case& now) {
          std::ranges::any_of(now.seen.links, [&](const auto& link) { return link.second.woken_most >= flight; });
 }
 
+// The job's work filled only the end of the one window that it has learnt from.
+bool began_late(const Case& now) {
+  Ratio busy = 0, usual = 0;
+  for (const Member& member : now.members) {
+    busy += member.busy;
+    usual += member.usual_busy;
+  }
+  return now.before.lessons == 1 && now.span == 1 && busy >= times(usual, kNotable);
+}
+
 }  // namespace
 
 void learn_window(const Case& now, Verdict& verdict) {
   Past& next = verdict.next;
   const Finding* finding = verdict.findings.empty() ? nullptr : &verdict.findings.front();
   // A finding that has stood from the start may have taken the job's first seconds to show its full cost.
-  const bool harmed_beside = next.harm.holds && !verdict.in_recess && next.lessons >= kLearning * now.span;
+  // Those are counted in its usual steps, as a fault may make them far longer.
+  const int young = kLearning * std::min(now.span, windows_in(now.before.usual_step));
+  const bool harmed_beside = next.harm.holds && !verdict.in_recess && next.lessons >= young;
   next.harmed = finding != nullptr && (!next.incident.standing || harmed_beside);
   next.stopped = finding != nullptr && finding->certain && finding->culprit.kind != Trouble::restarting &&
                  !(verdict.in_recess && finding->culprit.kind == Trouble::starved);
+  // The long runs and waits of an interlude are no steps.
+  next.stopped |= verdict.in_interlude;
   next.stall.halted = !verdict.symptom.halted.empty();
   // What it took for a step was the job's start-up, and means over that are far too low.
   if (!next.harmed && kLongestCycle * now.span < next.job.span) {
@@ -39,7 +53,7 @@ void learn_window(const Case& now, Verdict& verdict) {
     next.harm = {};
     std::erase_if(next.tracks, [](const Track& track) { return !track.accused; });
   }
-  const bool harmed = next.harmed || now.mostly_missing();
+  const bool harmed = next.harmed || now.mostly_missing() || verdict.in_interlude;
   // A phase may be one long run, whose length is not known until it ends.
   const bool mid_run = verdict.symptom.unsettled && now.seen.total(&WorkerSummary::events) == 0;
   const bool well = !harmed && !verdict.symptom.in_doubt && !mid_run && now.shows_speed() &&
@@ -54,7 +68,7 @@ void learn_window(const Case& now, Verdict& verdict) {
   const bool burst = harmed && finding != nullptr && finding->culprit.kind == Trouble::unexplained &&
                      next.job.slow_for < kTrustAfter * now.span && next.job.slow_for > 0;
   // So does the time under a lead that passes. Otherwise a job on noisy machines would know only its best times.
-  const bool lead = next.harmed && !now.mostly_missing() && !finding->certain &&
+  const bool lead = next.harmed && !now.mostly_missing() && !verdict.in_interlude && !finding->certain &&
                     finding->culprit.kind == Trouble::slow_worker && !next.incident.finding.confirmed &&
                     next.job.slow_for < kLasting;
   if (begun) learn_symptom(now, verdict.symptom, harmed && !burst && !lead, next);
@@ -65,17 +79,18 @@ void learn_window(const Case& now, Verdict& verdict) {
   if (!well) return;
   learn_crowding(now, next);
   learn_scale(now, next);
+  const int lessons = began_late(now) ? 0 : next.lessons;
   for (WorkerId id = 0; id < now.members.size(); ++id) {
     Member& member = next.members[id];
     if (!member.is_whole() || !member.is_alive()) continue;
     const WorkerFacts& worker = now.seen.workers[id];
     member.usual_sent =
         now.learn(member.usual_sent,
-                  (worker.total(&WorkerSummary::sent) + worker.total(&WorkerSummary::entries)) * kOne, next.lessons);
+                  (worker.total(&WorkerSummary::sent) + worker.total(&WorkerSummary::entries)) * kOne, lessons);
     if (member.source || !member.receives || member.outputs.known)
-      member.usual_records = now.learn(member.usual_records, times(records_read(worker), kOne * kOne), next.lessons);
-    member.usual_busy = now.learn(member.usual_busy, member.busy, next.lessons);
-    member.usual_outputs = now.learn(member.usual_outputs, worker.total(&WorkerSummary::outputs) * kOne, next.lessons);
+      member.usual_records = now.learn(member.usual_records, times(records_read(worker), kOne * kOne), lessons);
+    member.usual_busy = now.learn(member.usual_busy, member.busy, lessons);
+    member.usual_outputs = now.learn(member.usual_outputs, worker.total(&WorkerSummary::outputs) * kOne, lessons);
   }
   next.usual_step = std::clamp(now.learn(next.usual_step, 0, kMostLessons), now.step,
                                std::max(2 * kWindowLength, kLongestCycle * now.step));

@@ -227,11 +227,14 @@ struct Recess {
   int first = 0;               // the job's age when it first came, or 0
   int length = 0, so_far = 0;  // windows: the most of one that passed, and of the one that goes on
   std::string op;
-  bool habitual = false;  // it returns about as often as it first took to come, so the job has always had it
-  bool stalls = false;    // the first was a stall
-  bool is_burst = false;  // the first slowed a stage, and stopped nothing
+  bool habitual = false;      // it returns about as often as it first took to come, so the job has always had it
+  bool stalls = false;        // the first was a stall
+  bool is_burst = false;      // the first slowed a stage, and stopped nothing
+  bool halts = false;         // the first came to stop the whole job
+  std::set<std::string> ops;  // that held up the first, and take little of the path at other times
+  int in_ops = 0;             // windows in a row for which they have held the job up
 
-  MSGPACK_DEFINE(first, length, so_far, op, habitual, stalls, is_burst)
+  MSGPACK_DEFINE(first, length, so_far, op, habitual, stalls, is_burst, halts, ops, in_ops)
 };
 
 // The sources' backlog, since it last stopped growing.
@@ -247,6 +250,21 @@ struct Climb {
   // It may be a first batch, or a source that hangs.
   bool is_in_doubt() const { return is_rising() && unread && !is_next_batch(); }
   MSGPACK_DEFINE(start, peak, peaks, since_peak, sources, unread, batch)
+};
+
+// The sources' backlog, over the lulls in its growth. A lull lasts from one peak until that is passed.
+struct Waves {
+  std::int64_t start = 0, peak = 0, low = 0;  // `low` is the least since the peak
+  std::int64_t first = 0, trough = 0;         // the least in the first of the lulls that rose, and in the last
+  int rises = 0;                              // lulls in a row that left more than the one before
+  int lull = 0, since_peak = 0;               // windows: the longest lull, and the present one
+  int windows = 0;                            // since the last lull
+  std::int64_t read = 0;                      // likewise
+  std::int64_t growth = 0;                    // in a window, between the last two
+  int sources = 0;
+
+  bool keeps_rising() const { return rises > 0 && low > trough && since_peak <= 2 * lull; }
+  MSGPACK_DEFINE(start, peak, low, first, trough, rises, lull, since_peak, windows, read, growth, sources)
 };
 
 // What sources that read in batches leave unread after each, since that last stopped growing.
@@ -345,6 +363,7 @@ struct Past {
   Supply supply;
   PassedLeads passed;
   SamplePast samples;
+  Waves waves;
   Retired retired;
 
   MSGPACK_DEFINE(age, lessons, stopped, harmed, kept_up, retired, usual_step, path_step, unlisted_busy, unlisted_link,
@@ -352,7 +371,7 @@ struct Past {
                  noise, pauses, root, incident, restarts, since_restart, lost, failure, usual_read, climb, input_fell,
                  uploads, usual_crowding, resent, spells, since_spell, retired, recess, since_end, failed_for,
                  event_time, leftover, failed, work, stall, claims, unclaimed, harm, usual_workers, to_accept, elastic,
-                 supply, passed, samples)
+                 supply, passed, samples, waves)
 };
 
 // After a break, nothing that was going on still is.

@@ -74,6 +74,19 @@ bool all_work_through(const Case& now, const std::string& op) {
   });
 }
 
+// A job that has had outputs in an earlier launch is still held to that pace. Any other has learnt only its start-up.
+void end_start_up(const Case& now, Verdict& verdict) {
+  Past& next = verdict.next;
+  next.to_accept = !knows_its_outputs(next.job);
+  if (next.to_accept) return;
+  verdict.symptom = {.since_output = verdict.symptom.since_output};
+  next.job.forget_slices();
+  next.harm = {};
+  next.tracks.clear();
+  next.incident = {};
+  if (now.before.recess.length == 0) next.recess = {};
+}
+
 }  // namespace
 
 void follow_phase(const Case& now, Past& next) {
@@ -111,18 +124,25 @@ void allow_for_other_work(const Case& now, Verdict& verdict) {
       stage == now.before.stages.end() || (stage->second.lessons < kRateSteps && stage->second.turn_cost == 0);
   // Its set-up may have had a pace of its own. Then it takes several workers that stand in their first run.
   const Incident& incident = now.before.incident;
-  const bool stands = (finding.certain && finding.members > 1) || (incident.goes_on() && incident.finding.guessed);
+  const bool goes_on = incident.goes_on() && incident.finding.guessed;
+  // What earlier launches taught does not make this one any older.
+  const int lessons = std::min(now.before.lessons, now.before.age - (goes_on ? incident.windows : 0));
+  const bool awaits_outputs = knows_its_outputs(now.before.job);
+  const bool stands = (finding.certain && finding.members > 1) || lessons < kTrustAfter || goes_on || awaits_outputs;
   const bool starts_up =
-      !has_had_outputs(now.before.members) && now.before.lessons < kMemory && (!verdict.symptom.throughput || stands);
-  const bool in_new_operator = finding.culprit.kind == Trouble::slow_operator && !finding.culprit.by_design && is_new;
+      !has_had_outputs(now.before.members) && lessons < kMemory && (!verdict.symptom.throughput || stands);
+  // An earlier launch has shown how long its start-up's runs may take, but not that they take all of its time.
+  const bool starts_again = starts_up && awaits_outputs && !finding.certain && of_window(now.active) >= kAlike;
+  const bool in_new_operator =
+      finding.culprit.kind == Trouble::slow_operator && !finding.culprit.by_design && (is_new || starts_again);
   const bool in_first_runs =
-      finding.culprit.kind == Trouble::unexplained && starts_up && now.longest_running >= kPatience;
+      finding.culprit.kind == Trouble::unexplained && starts_up && (now.longest_running >= kPatience || starts_again);
   if (!in_new_operator && !in_first_runs) return;
   const bool has_outputs = now.seen.total(&WorkerSummary::outputs) > 0;
   if (starts_up && has_outputs) {
     verdict.findings.clear();
     verdict.second.reset();
-    verdict.next.to_accept = true;
+    end_start_up(now, verdict);
   } else if ((starts_up || (!has_outputs && all_work_through(now, finding.op))) &&
              incident.windows * kWindowLength < kLongestPhase) {
     for (Finding& each : verdict.findings) each.guessed = true;

@@ -387,6 +387,12 @@ bool never_kept_up(const Case& now) {
          median(ended->second.values) == 0;
 }
 
+bool knows_its_outputs(const JobPast& job) {
+  return std::ranges::any_of(job.series, [](const auto& series) {
+    return (series.first == "outputs" || series.first == "results") && series.second.trusted >= kMemory / 2;
+  });
+}
+
 bool is_suspicious(const Symptom& symptom, const Past& next) {
   return symptom.is_slower() || symptom.in_doubt || next.harm.evidence > 0 ||
          std::ranges::any_of(next.tracks, [](const Track& track) { return !is_standing(track.finding()); });
@@ -410,8 +416,9 @@ void learn_symptom(const Case& now, const Symptom& symptom, bool harmed, Past& n
     const Finding& finding = track.finding();
     return !is_standing(finding) && finding.slowness >= log_of(kMarked) && finding.cause != Cause::more_work;
   });
-  if (!next.harmed && !harmed && !lengthened && !now.carries_a_fault() && now.span > job.span &&
-      next.age <= 2 * kRateSteps * now.span) {
+  // Nor does a later launch's start-up say more of that than an earlier launch's outputs did.
+  if (!next.harmed && !harmed && !lengthened && !now.carries_a_fault() && !knows_its_outputs(job) &&
+      now.span > job.span && next.age <= 2 * kRateSteps * now.span) {
     job.series.clear();
     job.span = now.span;
   }

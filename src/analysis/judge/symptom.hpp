@@ -44,6 +44,9 @@ Ratio intake_of_sources(const Case& now);
 // Whether the job has a past, in all of which it had more to do than it could.
 bool never_kept_up(const Case& now);
 
+// Whether the job has had a rate of outputs for many steps, in this launch or an earlier one.
+bool knows_its_outputs(const JobPast& job);
+
 // Whether the window may be the beginning of a fault.
 bool is_suspicious(const Symptom& symptom, const Past& next);
 

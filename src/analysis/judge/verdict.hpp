@@ -15,6 +15,7 @@
 //   cause            why, and whether a restart helps
 //   restarts         whether the job keeps starting again
 //   lag              input that piles up, and checkpoints that are not stored
+//   recess           whether a stop is its habit
 //   incident         whether it is the fault that it was
 //   confirmation     whether the job has lost time under it
 //   learning         what joins the job's past
@@ -45,11 +46,16 @@ struct Verdict {
   Ratio cost = 0;                 // the part of the job's time that is lost to the findings
   bool fading = false;            // the latest window did not bear the verdict out
   bool falls_behind = false;      // its backlog keeps growing
-  bool in_recess = false;         // the finding is a stop that the job has always had
+  bool may_fall_behind = false;   // it has grown, but not yet for long
+  bool in_recess = false;         // the job is in a stop or a burst that it has always had
+  bool in_interlude = false;      // and it is in operators of its own
   bool keeps_up = false;          // it is slower only in its latency
   bool catches_up = false;        // its harm is the backlog that a fault has left, so there is nothing to find
   bool abstained = false;
   Past next;
+
+  // The finding is a fault that the job had when its interlude began.
+  bool hides_a_fault() const { return in_interlude && !next.incident.standing; }
 };
 
 Verdict reach_verdict(const Case& now);

@@ -122,7 +122,9 @@ Words describe_calm(const Case& now, const Verdict& verdict) {
                     in_percent(ratio(supply.recent, supply.usual)), caveat),
         "Check whether input is piling up, as it does if they are slow to fetch. If it is not, run `holdup accept`."};
   }
-  if (is_unknown(verdict) && !verdict.next.climb.is_in_doubt()) {
+  const bool backlog_grows =
+      verdict.next.climb.is_in_doubt() || (verdict.may_fall_behind && verdict.health == Verdict::Health::unknown);
+  if (is_unknown(verdict) && !backlog_grows) {
     return {fmt::format("{} Nothing is known to be the cause yet.{}", describe_symptom(verdict), caveat),
             "Wait for the next report before you act."};
   }
@@ -130,7 +132,7 @@ Words describe_calm(const Case& now, const Verdict& verdict) {
     return {"No fault shows. The job was slower in this window, but too briefly to tell that from chance." + caveat,
             "Wait for the next report before you act."};
   }
-  if (verdict.next.climb.is_rising() && !verdict.next.climb.is_next_batch()) {
+  if (backlog_grows || (verdict.next.climb.is_rising() && !verdict.next.climb.is_next_batch())) {
     return {"The job's backlog is growing, and it is too soon to say whether that will last." + caveat,
             "Wait for the next report before you act."};
   }

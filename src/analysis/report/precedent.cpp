@@ -34,7 +34,10 @@ constexpr int kFirstEngineWithPast = 5;
 // With another number of workers, only what does not depend on that number still holds: latency, and what a unit of
 // work costs. A job that was harmed keeps its incident too, and its new workers are held to those costs.
 Past after_rescale(Past past, bool more) {
-  const bool harmed = past.harmed && past.lessons > 0;
+  // A launch's last windows show only that it ends.
+  const Incident& last = past.incident;
+  const bool harmed =
+      (past.harmed || (last.began != 0 && !last.standing && last.calm <= kRateSteps)) && past.lessons > 0;
   std::erase_if(past.job.series, [&](const auto& series) {
     const std::string& name = series.first;
     return !name.ends_with("latency") && name != "ended" && !(more && name.starts_with("results"));
@@ -114,7 +117,8 @@ Past after_acceptance(Past past) {
           .broke = past.broke,
           .failed_for = past.failed_for,
           .failed = past.failed,
-          .elastic = past.elastic};
+          .elastic = past.elastic,
+          .waves = past.waves};
 }
 
 // A stage that had become slow is held to the cost that it was compared with.

@@ -18,7 +18,8 @@ struct Member : Habits {
   bool heard_in_silence = false;   // so only its telemetry had stopped
   WorkerId crew = kNoPeer;         // as `join_crews` gives it
   bool left_over = false;          // its life is one of the launch before, whose place has yet to be taken
-  MSGPACK_DEFINE(MSGPACK_BASE(Habits), incarnations, silent_slices, heard_in_silence, crew, left_over)
+  Ratio earlier_cost = 0;  // as a multiple of its like's, at best, in the work that an on-demand job has left; or 0
+  MSGPACK_DEFINE(MSGPACK_BASE(Habits), incarnations, silent_slices, heard_in_silence, crew, left_over, earlier_cost)
 
   Life life = Life::unborn;  // at the window's end
   int written_off = 0;       // windows for which reports have listed it as silent, if the judge takes it to have left

@@ -1,0 +1,15 @@
+// A *recess* is a stop or a burst that passes by itself and names no machine, such as a checkpoint. It is the job's
+// habit once it has returned about as soon as it first came.
+//
+// A habitual stop in operators of its own is an *interlude*. It says nothing of the job's ordinary work, so nothing is
+// learnt from it and nothing is forgotten in it. In particular, a fault that goes on stays the verdict.
+#pragma once
+
+#include "analysis/judge/verdict.hpp"
+
+namespace holdup::analysis {
+
+// Sets `in_recess` and `in_interlude`, and makes the finding for a habitual recess a standing one.
+void allow_for_recess(const Case& now, Verdict& verdict);
+
+}  // namespace holdup::analysis

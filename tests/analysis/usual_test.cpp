@@ -1,0 +1,144 @@
+// What a job's usual survives: its checkpoints and epochs, its start-up, and a relaunch with more workers.
+#include "analysis/job_matchers.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+using testing::Each;
+using testing::StartsWith;
+
+// Four ranks compute, and all do `chore` once in `every`.
+Ranks with_chore(Nanos every, const std::function<std::vector<Piece>(WorkerId, Nanos now)>& chore, const Cost& cost) {
+  const auto work = [=, due = std::vector<Nanos>(4, every)](WorkerId id, Nanos now) mutable {
+    if (now < due[id]) return std::vector<Piece>{{"compute", cost(id, now), 100}};
+    due[id] += every;
+    return chore(id, now);
+  };
+  return {work, 4};
+}
+
+std::vector<Piece> checkpoint(WorkerId /*id*/, Nanos /*now*/) { return {{"save", ms(6000), 0, "s3"}}; }
+Nanos steady_cost(WorkerId /*id*/, Nanos /*now*/) { return ms(40); }
+
+// The first launch ends cleanly in its last window.
+std::vector<Json> relaunched(Script first, int first_windows, const Script& second, int windows) {
+  for (std::size_t id = 0; id < first.actors().size(); ++id) {
+    std::erase_if(first[id].lines, [&](const Line& line) { return line.time >= (first_windows - 2) * kSecond; });
+    first.add(id, (first_windows - 2) * kSecond, Kind::end);
+  }
+  std::vector<SealedWindow> all = first.cut(first_windows);
+  for (SealedWindow& window : second.cut(windows, kFirstWindow + first_windows)) {
+    window.spec.generation = all.front().spec.generation + 1;
+    all.push_back(std::move(window));
+  }
+  const std::vector<Json> both = reports(all);
+  return {both.begin() + first_windows, both.end()};
+}
+
+TEST(Interlude, AStragglerStaysTheVerdictThroughCheckpoints) {
+  const auto cost = [](WorkerId id, Nanos now) { return id == 3 && now > ms(70'000) ? ms(160) : ms(40); };
+  const std::vector<Json> all = with_chore(ms(20'000), checkpoint, cost).play(140);
+  EXPECT_THAT(answers(all, 30, 70), Each(StartsWith("fine")));
+  EXPECT_THAT(answers(all, 73), ElementsAre("slower slow_worker 3", "unknown slow_worker 3"));
+  EXPECT_THAT(answers(all, 127), ElementsAre("slower slow_worker 3"));
+  EXPECT_EQ(all.back()["verdict"]["incident"], all[73]["verdict"]["incident"]);
+  EXPECT_NEAR(all.back()["health"]["throughput"].get<double>(), 0.25, 0.03);
+}
+
+TEST(Interlude, ASlowStageIsNotLearntBesideCheckpointsAndEndsWithItsFault) {
+  const auto cost = [](WorkerId, Nanos now) { return now > ms(70'000) && now < ms(143'000) ? ms(120) : ms(40); };
+  const std::vector<Json> all = with_chore(ms(20'000), checkpoint, cost).play(175);
+  EXPECT_THAT(answers(all, 74, 143), ElementsAre("slower slow_operator compute", "unknown slow_operator compute"));
+  EXPECT_THAT(answers(all, 149), Each(StartsWith("fine")));
+}
+
+TEST(Interlude, ACheckpointThatHangsIsAStop) {
+  const auto chore = [](WorkerId id, Nanos now) {
+    return std::vector<Piece>{{"save", id == 1 && now > ms(50'000) ? kForGood : ms(6000)}};
+  };
+  EXPECT_THAT(answers(with_chore(ms(20'000), chore, steady_cost).play(90), 77), ElementsAre(StartsWith("stopped")));
+}
+
+TEST(Interlude, ALongOneIsAHabitOnlyIfItIsPunctual) {
+  const auto play = [](Nanos second) {
+    const auto work = [=](WorkerId, Nanos now) {
+      const bool saves = now / kSecond == 50 || now / kSecond == second / kSecond;
+      return std::vector<Piece>{saves ? Piece{"save", ms(40'000)} : Piece{"compute", ms(40), 100}};
+    };
+    return answers(Ranks{work, 4}.play(200), 95);
+  };
+  EXPECT_THAT(play(ms(140'000)), Each(StartsWith("fine")));
+  EXPECT_THAT(play(ms(170'000)), Contains("stopped slow_operator save"));
+}
+
+TEST(Interlude, AnEpochsEndMayGoThroughSeveralOperators) {
+  const auto chore = [](WorkerId, Nanos) { return std::vector<Piece>{{"validate", ms(3000)}, {"shuffle", ms(3000)}}; };
+  EXPECT_THAT(answers(with_chore(ms(15'000), chore, steady_cost).play(70), 25), Each(StartsWith("fine")));
+}
+
+Script loading_for(Nanos length, Nanos step, int windows) {
+  const auto work = [=](WorkerId, Nanos now) {
+    return std::vector<Piece>{now == 0 ? Piece{"load", length} : Piece{"compute", step, 100}};
+  };
+  return Ranks{work, 4}.write(windows);
+}
+
+TEST(StartUp, IsNoHarmInALaterLaunch) {
+  const Script script = loading_for(ms(30'000), ms(40), 75);
+  const std::vector<Json> all = relaunched(script, 75, script, 45);
+  EXPECT_THAT(answers(all, 0), Not(Contains(testing::ContainsRegex("stopped|slower"))));
+  EXPECT_THAT(answers(all, 32), ElementsAre("fine none"));
+}
+
+TEST(StartUp, DoesNotMakeASlowerVersionTheUsual) {
+  const std::vector<Json> all =
+      relaunched(loading_for(ms(30'000), ms(40), 75), 75, loading_for(ms(30'000), ms(120), 60), 60);
+  EXPECT_THAT(answers(all, 40), ElementsAre("slower slow_operator compute"));
+}
+
+TEST(StartUp, TheFirstBarrierWaitsForARankThatPrepares) {
+  for (const Nanos set_up : {ms(0), ms(3000)}) {
+    const auto work = [=](WorkerId id, Nanos now) {
+      if (now > set_up + ms(300)) return std::vector<Piece>{{"compute", ms(40), 100}};
+      return std::vector<Piece>{id == 0 && now >= set_up ? Piece{"prepare", ms(30'000)} : Piece{"init", ms(290)}};
+    };
+    Script script = Ranks{work, 4}.write(45);
+    std::erase_if(script[0].lines, [](const Line& line) { return line.kind == Kind::output && line.time < ms(9000); });
+    const std::vector<Json> all = reports(script, 45);
+    EXPECT_THAT(answers(all, 0), Not(Contains(testing::ContainsRegex("stopped|slower|stalled")))) << set_up;
+    EXPECT_THAT(answers(all, 36), ElementsAre("fine none")) << set_up;
+  }
+}
+
+// A watermark's place in its buffer follows the phase of two timers, which makes nobody busier.
+TEST(StartUp, AFirstWindowThatIsMostlyIdleIsNoMeasureOfHowBusyTheJobIs) {
+  Script script(2);
+  for (const WorkerId id : {0, 1}) script.wait(id, 0);
+  for (Nanos now = ms(800); now < ms(30'000); now += ms(100)) {
+    script.run(0, now, "read", 100);
+    script.message(0, now + ms(1), 1, now + ms(1) + kHop);
+    script.wait(0, now + ms(1));
+    script.run(1, now + ms(1) + kHop, "score", 100);
+    script.add(1, now + (now < ms(5000) ? ms(12) : ms(58)), Kind::output);
+    script.wait(1, now + ms(60));
+  }
+  EXPECT_THAT(answers(reports(script, 30), 0), ElementsAre("fine none"));
+}
+
+TEST(Relaunch, MoreWorkersDoNotMakeAStragglerTheUsual) {
+  const auto slow_from = [](Nanos onset, WorkerId count) {
+    Ranks ranks = computing([=](WorkerId id, Nanos now) { return id == 3 && now >= onset ? ms(200) : ms(40); });
+    ranks.count = count;
+    return ranks.write(40);
+  };
+  for (const WorkerId count : {6, 8, 10}) {
+    const std::vector<Json> all = relaunched(slow_from(ms(20'000), 8), 32, slow_from(0, count), 40);
+    EXPECT_THAT(answers(all, 5), ElementsAre("slower slow_worker 3")) << count;
+    EXPECT_EQ(all.back()["verdict"]["confirmed"], true) << count;
+    EXPECT_THAT(answers(relaunched(slow_from(ms(20'000), 8), 32, slow_from(kForGood, count), 40), 3),
+                ElementsAre("fine none"));
+  }
+}
+
+}  // namespace
+}  // namespace holdup::analysis
