@@ -13,3 +13,6 @@ Two rising troughs make the verdict `unknown`, and three make a finding, once th
 **Tests:** the two `Troughs` tests in `backlog_test.cpp`.
 
 **Cost.** Input that surges above the job's capacity and is worked off again has `unknown` windows while the backlog rises. Growth under a wave is a finding only after three waves.
+
+**What failed.** The fix removed a false finding from the start of the recording `spark-hot-key-after-straggler`. The past then had one more window, and the hot key was no longer named.
+A newly large partition needed no symptom to gain evidence, but needed one for its test to begin. It now needs none for either.

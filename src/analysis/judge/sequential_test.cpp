@@ -315,7 +315,8 @@ void test_suspects(const Case& now, const Symptom& symptom, const std::vector<Fi
     const auto track = std::ranges::find_if(tracks, [&](const Track& t) { return belongs(now, suspect, t); });
     if (track != tracks.end()) {
       findings[track - tracks.begin()].push_back(&suspect);
-    } else if (cost_of(suspect, symptom) > kAllowance || (is_newly_gross(suspect) && fellows > kAllowance)) {
+    } else if (cost_of(suspect, symptom) > kAllowance || (is_newly_gross(suspect) && fellows > kAllowance) ||
+               is_newly_large_partition(suspect)) {
       // What has just been a gross fault needs less evidence when it returns, and then the like gap is no recovery.
       const Incident& last = now.before.incident;
       const bool returns = last.began != 0 && last.finding.culprit == suspect.culprit &&
