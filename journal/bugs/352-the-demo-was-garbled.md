@@ -18,3 +18,8 @@ by hand can still garble a script, but lint then fails. A new stage, `demos`, ru
 **Cost.** The six demos took 306 s one after another on four busy cores. On 32 cores, four run at a time.
 
 **A wrong guess.** Not every program with no extension is a shell script: `simulate-mutants` is Python, and ShellCheck refused it.
+
+## 540: lint failed on a fresh machine
+
+A tester (a model) found that clang-tidy needs a header of `libclang-rt-16-dev`, which only the fuzzers installed. Lint now installs it, and the end-to-end tests install `openssl`.
+The product was built, and lint was run, in a minimal Debian 12 that had nothing but `git` and the listed packages. The other stages have not been run there.

@@ -1,9 +1,53 @@
 # The list of bugs
 
-Bugs 201 to 249 were found by testers in 5d27c27. Bugs 101 to 193 were found by testers in 5e0184b, and 1 to 76 were collected from its journal, manual and tests. Each file in this folder tells of the bugs in its name, or of later finds.
+Bugs 401 to 628 were found by testers in 2a8abeb7, and 301 to 365 were collected from its records. Bugs 201 to 249 were found by testers in 5d27c27. Bugs 101 to 193 were found by testers in 5e0184b, and 1 to 76 were collected from its journal, manual and tests. Each file in this folder tells of the bugs in its name, or of later finds.
 The testers are models. The README's known issues name the expected failure of each open bug.
 
-## Open
+## The bugs of 2a8abeb7
+
+These are fixed, each as the file with its number says.
+
+| kind | fixed |
+|---|---|
+| Stored data | 301, 306, 401 to 411, 601 to 608 and 622. 302 was no loss. |
+| Missing workers | 307, 421 and 426. |
+| Peers | 313, 320, 441 to 448, 621, 623, 625 and 626. |
+| Harm to the job | 315, 461 to 464, 466 to 471, and 611 to 617. |
+| Answers | 333, 501 to 504, 508, 509, 511 to 514, 516 to 518, and most of 507. |
+| The page, the chart and the manual | 350 to 352, 531, 532, 535 to 538, and 540. |
+
+These are open, the worst of each kind first.
+
+| bug | what is left |
+|---|---|
+| 422, 309, 310, 423 | False `complete`: a reused block, a replaced process that runs on, and a Dask worker that is not recorded. |
+| 424, 425, 427 to 429, 308, 347 | Workers are listed wrongly, many vouches stop a job's reports, and a relayed `latest` goes back. |
+| 627 | A shedding elastic job names its new workers under `missed`. A shed segment moves the next watermark's `unacknowledged_from` back, and `note_workers` then marks workers that had not begun. |
+| 304, 305 | One upgrade gave other reports, and was never repeated. A recovery while the ledger grows is safer, and not proved safe. |
+| 449, 314, 303 | 2,000 jobs collapse six peers. |
+| 624 | A job that outgrows its link in two steps never sheds. `weight_of` counts only the events that reached the last manifest. |
+| 628 | `feed` drops events when its job sheds, though the manual says that it waits. |
+| 318, 319, 321 to 330 | Late reports and needless shedding. None was looked at again. |
+| 465 | A default SIGTERM in a container reads as a crash. 2a8abeb7 did not have this form, which is the price of 463's fix. |
+| 316, 317 | The adapters' cost is not shown, and the CUDA path has never run. |
+| 331, 332, 334 to 346, 348, 515, 519, 618 | Wrong or late answers. 331, 338, 340 and 515 are mended in part. |
+| 505, 506, 510, 520, the rest of 507 | False all-clears, and pages for healthy jobs. |
+| 533, 534 | The page just after a relaunch, and its unsteady text. |
+| 539, 354 to 357 | Four of the manual's contradictions need fixes in the product, and the version is still 0.4.0. |
+| 358 to 365 | The checkers' excuses, and the tests that were loosened. |
+
+Fixes for 301, 307 and 313, teams, renewal and a shorter manual had once been written on branches. Those branches were lost, with the record of their last check, so the bugs were fixed afresh.
+
+These are leads that nobody has followed.
+
+- One more random draw for each starting peer, which changes only the stories of the seeds, failed `simulate --elastic 27` and five scripted tests. In that seed a source expires every 3 s without end.
+  The tests were `StalledNeighbour.OfTheSameSize*`, `Overload.OfTheAnalysis*`, `Overload.ByAnElasticJob*`, `Placed.OnEitherSideOfAMove*` and `Upkeep.TheFloorRisesToWhat*`. The draw was dropped, so they pass again with nothing mended.
+- After all peers' dates jumped two days ahead, a job had no reports. With TLS, a date over two days behind should fail to connect.
+- Changing all credentials of a fleet once gave six false `complete` reports. That looked like 426, and has not been run since its fix.
+- Two drains did not end in 60 s, one beside a full disk and one with slow syncs. A restart beside a full disk stopped reports for 26 s.
+- Repeated `MPI_Iprobe` made a fivefold straggler thousands of times slower, and `MPI_Ibarrier` briefly drew a false `slow_link`.
+
+## Older open bugs
 
 | bug | what is left | file |
 |---|---|---|
@@ -12,8 +56,7 @@ The testers are models. The README's known issues name the expected failure of e
 | new | Cold executors, stale advice, one-task rounds and run-once stages on the new engines. | [new engines](../verdicts-on-new-engines.md) |
 | new | Five of the oracle's excuses are wider than their reasons. | [the second reading](../second-reading-of-the-known-bugs.md) |
 | 224 | Noisy hosts are confirmed less often, but still are. | [confirmation](../confirmation.md) |
-| 233 | The library's SIGTERM handler can mislead a program that installs its own late. | [statements](../library-statements.md) |
-| 245 to 249 | The page's marks, diagram, terms, search and links. | |
+| 246, 353 | The page leaves some operators unjoined. | [the job's shape](../job-shape.md) |
 | 69 | Known answers that were widened. | [the judge](judge-fourth-round.md) |
 | 111, 1 | Retired founders that no member reaches. No fix is possible. | [108](108-111-121-another-ledger.md) |
 | 4 | A slow export is overtaken. No fix is possible for every reader. | [4](004-exports-overtaken.md) |
