@@ -5,7 +5,7 @@
 namespace holdup::analysis {
 namespace {
 
-constexpr Nanos kWorkChanges = ms(12'000);
+constexpr Nanos kWorkDiffers = ms(12'000);
 
 std::ptrdiff_t restarts_advised(const std::vector<Json>& all) {
   return std::ranges::count_if(all, [](const Json& report) { return report["verdict"].value("restart_helps", false); });
@@ -13,7 +13,7 @@ std::ptrdiff_t restarts_advised(const std::vector<Json>& all) {
 
 // Every 100 ms a source deals each of four scorers a batch, which takes 12 ms and 80 µs a record. The first `quiet` of
 // them come to get 5 records and not 100, and the first to take `slowness` times as long.
-std::vector<Json> with_quiet_partitions(WorkerId quiet, int slowness = 1, Nanos from = kWorkChanges) {
+std::vector<Json> with_quiet_partitions(WorkerId quiet, int slowness = 1, Nanos from = kWorkDiffers) {
   constexpr int kWindows = 40;
   Script script(5);
   for (Nanos now = 0; now < kWindows * kSecond; now += ms(100)) {
@@ -53,13 +53,13 @@ std::vector<Json> with_timed_batches(WorkerId slow, bool meet, bool tell_backlog
   std::uint64_t step = 0;
   for (Nanos now = 0; now < ms(30'000); now += ms(45), ++step) {
     for (WorkerId id = 0; id < 4; ++id) {
-      const bool is_slow = id < slow && now >= kWorkChanges;
+      const bool is_slow = id < slow && now >= kWorkDiffers;
       script.run(id, now, "score", is_slow ? 20 : 100);
       script.output(id, now + ms(40), is_slow ? 20 : 100);
       const Nanos done = now + ms(40) + mix(id, step) % 1000;
       meet ? script.add(id, done, Kind::wait_group, 0, step) : script.wait(id, done);
       if (tell_backlog)
-        script[id].vitals[now - now % kSliceLength] = {.backlog = is_slow ? 80 + (now - kWorkChanges) / ms(1) : 0};
+        script[id].vitals[now - now % kSliceLength] = {.backlog = is_slow ? 80 + (now - kWorkDiffers) / ms(1) : 0};
     }
   }
   return reports(script, 29);
@@ -81,7 +81,7 @@ TEST(SameWork, BatchesThatATimerCutsAreSmallerBecauseTheirWorkerIsSlow) {
 TEST(SameWork, ADriverThatOnlyPollsIsNotSlow) {
   Script script(2);
   for (Nanos now = 0; now < ms(25'000); now += ms(50)) {
-    const bool polls = now >= kWorkChanges;
+    const bool polls = now >= kWorkDiffers;
     const Nanos answered = now + (polls ? ms(5) + 2 * kHop : ms(45) - kHop);
     script.run(0, now, "schedule", polls ? 1 : 4);
     script.wait(1, now);
@@ -102,7 +102,7 @@ TEST(SameWork, ADriverThatOnlyPollsIsNotSlow) {
 // Rank 0's forward pass comes to take five times as long on its core, and perhaps its backward pass too.
 Json verdict_on_a_longer_forward_pass(bool slows_all) {
   const auto work = [=](WorkerId id, Nanos now) {
-    const int times = id == 0 && now >= kWorkChanges ? 5 : 1;
+    const int times = id == 0 && now >= kWorkDiffers ? 5 : 1;
     return std::vector<Piece>{{"forward", times * ms(15), 64}, {"backward", (slows_all ? times : 1) * ms(25), 64}};
   };
   Script script = Ranks{work, 2}.write(40);
@@ -123,7 +123,7 @@ TEST(SameWork, ACoreIsNotSlowIfItTakesTheSameRecordsAsQuicklyInAnotherOperator) 
 // Steps take 700 ms, or twice that on a rank with a costly batch.
 std::vector<Json> with_costly_batches(const std::function<bool(WorkerId, Nanos since)>& is_costly) {
   return computing([&](WorkerId id, Nanos now) {
-           return now >= kWorkChanges && is_costly(id, now - kWorkChanges) ? ms(1500) : ms(700);
+           return now >= kWorkDiffers && is_costly(id, now - kWorkDiffers) ? ms(1500) : ms(700);
          })
       .play(40);
 }
@@ -165,7 +165,7 @@ TEST(SameWork, OfTwoSlowWorkersNeitherIsLeftAlone) {
   for (Nanos now = 0; now < ms(25'000);) {
     for (WorkerId id = 0; id < 6; ++id) {
       script.run(id, now, "relay", 100);
-      now += (id == 2 || id == 3) && now >= kWorkChanges ? ms(17) - ms(id) : ms(4);
+      now += (id == 2 || id == 3) && now >= kWorkDiffers ? ms(17) - ms(id) : ms(4);
       script.message(id, now, (id + 1) % 6, now + kHop);
       script.wait(id, std::exchange(now, now + kHop));
     }
@@ -179,7 +179,7 @@ TEST(SameWork, TheAdviceNamesNoHostWhileTheMachineIsUnsure) {
   for (const std::uint64_t records : {0, 100}) {
     for (const char* process : {"solver", "solver@node-7", "node-7"}) {
       const auto work = [=](WorkerId id, Nanos now) {
-        return std::vector<Piece>{{"compute", id == 3 && now >= kWorkChanges ? ms(60) : ms(20), records}};
+        return std::vector<Piece>{{"compute", id == 3 && now >= kWorkDiffers ? ms(60) : ms(20), records}};
       };
       Script script = Ranks{work, 4}.write(18);
       script[3].names = {.process = process, .host = "node-7"};
