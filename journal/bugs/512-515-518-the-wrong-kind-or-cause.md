@@ -26,3 +26,6 @@ Costly batches that stay on a rank for four steps now count as brief visits too,
 
 **Wrong guesses.** Giving an operator all of its waits' time called a slow database a slow stage in a random job. Taking the partitions' length as typical from 1.5 times on kept a finding for three windows after its fault.
 Counting five long turns as brief in any case named a real straggler a window later. Letting any skew outrank a lost message hid a dead link. With a 60x hot key, a few windows still have a lead on a stalled link or a quiet source.
+
+**A bug that this caused.** With an ended worker's load left out, its one quick record still set the usual cost of the work, and `test_one_quick_record_long_ago_is_no_yardstick` failed.
+A worker that ends after next to no work now has no cost either. The first guess, that an incident kept its cost from going stale, was wrong.

@@ -13,7 +13,7 @@ These are fixed, each as the file with its number says.
 | Missing workers | 307, 421 and 426. |
 | Peers | 313, 320, 441 to 448, 621, 623, 625 and 626. |
 | Harm to the job | 315, 461 to 464, 466 to 471, and 611 to 617. |
-| Answers | 333, 501 to 504, 508, 509, 511 to 514, 516 to 518, and most of 507. |
+| Answers | 333, 501 to 514, 516 to 518, and 520. |
 | The page, the chart and the manual | 350 to 352, 531, 532, 535 to 538, and 540. |
 
 These are open, the worst of each kind first.
@@ -31,7 +31,6 @@ These are open, the worst of each kind first.
 | 465 | A default SIGTERM in a container reads as a crash. 2a8abeb7 did not have this form, which is the price of 463's fix. |
 | 316, 317 | The adapters' cost is not shown, and the CUDA path has never run. |
 | 331, 332, 334 to 346, 348, 515, 519, 618 | Wrong or late answers. 331, 338, 340 and 515 are mended in part. |
-| 505, 506, 510, 520, the rest of 507 | False all-clears, and pages for healthy jobs. |
 | 533, 534 | The page just after a relaunch, and its unsteady text. |
 | 539, 354 to 357 | Four of the manual's contradictions need fixes in the product, and the version is still 0.4.0. |
 | 358 to 365 | The checkers' excuses, and the tests that were loosened. |

@@ -309,7 +309,10 @@ void measure_speeds(const Case& now, std::map<std::string, Stage>& stages) {
                          instance.age * kWindowLength >
                              std::max({now.overdue(), now.longest_running, idle ? kTrustAfter * kWindowLength : 0});
       instance.gone = member.life == Life::ended;
-      if (stale || !is_timed(now, id)) instance.cost = instance.load = instance.busy = instance.on_path = 0;
+      // A worker that ends after next to no work says nothing of what that work costs either.
+      const bool says_nothing = instance.gone && of_window(instance.busy) < percent(1);
+      if (stale || says_nothing || !is_timed(now, id))
+        instance.cost = instance.load = instance.busy = instance.on_path = 0;
     }
     if (const auto before = now.before.stages.find(op); before != now.before.stages.end())
       note_unrest(now, before->second, stage);
