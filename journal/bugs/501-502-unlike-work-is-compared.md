@@ -28,3 +28,5 @@ Excusing small runs only in a worker with time to spare missed ranks in lock ste
 The first fix excused all smaller runs that took no longer. A tester, a model, showed that this hid a fivefold straggler whose batches a timer cuts: `SameWork.BatchesThatATimerCuts*`.
 
 The Spark log still has leads on single slots whose one task was long. They are `machine_unsure`.
+None of its reports advised a restart just after this fix. With later changes to the judge and the importer, five do, for an executor whose collector had taken about half of the last twelve seconds.
+They come after its stage has ended, so that advice is stale. This is open.
