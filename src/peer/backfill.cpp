@@ -83,7 +83,8 @@ wire::Task<> Backfill::discard_others() try {
   const auto may_go = [this, until = context_.loop.now() + kDiscardFor](const std::string& job) {
     const auto& keeping = *context_.ledger().keeping;
     return !keeping.follows(context_.self.peer, job) && store_.range(job) && context_.loop.now() < until &&
-           context_.mirror.fresh() && have_all_reports(context_, keeping.group_of(job).serving, keeping.revision);
+           !context_.hides_reports && context_.mirror.fresh() &&
+           have_all_reports(context_, keeping.group_of(job).serving, keeping.revision);
   };
   for (const store::ReportStore::Range& held : store_.jobs()) {
     const auto discard = [&store = store_, job = held.job] { store.discard_oldest(job); };

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "peer/lineage.hpp"
+
 namespace holdup::peer {
 namespace {
 
@@ -18,6 +20,21 @@ wire::Task<bool> on_disk(wire::Loop& loop, std::function<bool()> step) try {
 } catch (const Error& error) {
   spdlog::debug("cannot mend reports: {}", error.what());
   co_return false;
+}
+
+// Puts those of one job's reports that lie before or between its runs in their places.
+void fill_gaps(store::ReportStore& store, std::span<const store::Published> reports) {
+  const std::vector<store::ReportStore::Range> runs = store.runs(reports.front().job);
+  const auto from = [&](WindowId window) {
+    return std::ranges::lower_bound(reports, window, {}, &store::Published::window);
+  };
+  for (std::size_t i = runs.size(); i-- > 0;) {
+    const std::span<const store::Published> lacked(from(i == 0 ? 0 : runs[i - 1].last + 1), from(runs[i].first));
+    if (lacked.empty()) continue;
+    for (const store::Published& next : store.read(runs[i].job, runs[i].first, 1)) {
+      if (lacked.back().window != next.previous || follows_on(lacked.back(), next)) store.prepend(lacked, next.window);
+    }
+  }
 }
 
 }  // namespace
@@ -51,9 +68,15 @@ wire::Task<> Mender::keep_mending() {
     }
     const bool retrying = now >= retry_at;
     if (retrying) retry_at = now + kRetryAbandonedEvery;
-    for (const Damage& damage : store_.damage()) {
+    for (const std::string& file : store_.unreadable_files()) {
+      if (retrying && context_.roll.own_health().current && !salvaged_.contains(file)) co_await salvage(file);
+    }
+    const std::vector<Damage> all = store_.damage();
+    context_.hides_reports = !all.empty();
+    for (const Damage& damage : all) {
       if (damage.abandoned && !retrying) continue;
       const Outcome outcome = co_await mend(damage);
+      if (outcome == Outcome::mended && damage.abandoned) ++context_.roll.own_health().refiled;
       const Nanos patience = outcome == Outcome::nobody_has_them ? kSetAsideAfter : kAbandonAfter;
       if (outcome == Outcome::mended || damage.abandoned || now < sound_at + patience) continue;
       spdlog::error("job {:?}: no peer can read its reports from window {} to {}", damage.job, damage.first,
@@ -65,6 +88,29 @@ wire::Task<> Mender::keep_mending() {
       co_await on_disk(context_.loop, abandon);
     }
   }
+}
+
+wire::Task<> Mender::salvage(std::string file) try {
+  const auto read = [&store = store_, file] {
+    return std::make_shared<const std::vector<store::Published>>(store.read_aside(file));
+  };
+  const auto reports = co_await wire::offload(context_.loop, wire::Lane::disk, read);
+  if (!reports->empty()) {
+    // The archive sees to the last reports of a job that the ledger knows.
+    const bool is_forgotten =
+        context_.ledger().job(reports->back().job) == nullptr && reports->back().window <= context_.ledger().expired;
+    const auto take = [&store = store_, reports, is_forgotten] {
+      const std::uint64_t bytes = store.usage().bytes;
+      if (is_forgotten) store.append(*reports);
+      fill_gaps(store, *reports);
+      return store.usage().bytes != bytes;
+    };
+    const bool grew = co_await wire::offload(context_.loop, wire::Lane::disk, take);
+    if (grew) ++context_.roll.own_health().refiled;
+  }
+  salvaged_.insert(file);
+} catch (const Error& error) {
+  spdlog::debug("cannot take reports back from {}: {}", file, error.what());
 }
 
 wire::Task<Mender::Outcome> Mender::mend(Damage damage) {

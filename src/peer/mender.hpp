@@ -17,6 +17,8 @@ class Mender {
 
   wire::Task<> keep_mending();
   wire::Task<Outcome> mend(Damage damage);
+  // Takes what the store lacks from a file that was set aside, if that can be read again.
+  wire::Task<> salvage(std::string file);
   // All of that file's reports; none if the peer has let them go, and nothing if it does not say.
   wire::Task<std::optional<std::vector<store::Published>>> fetch(wire::Address peer, Damage damage);
   // Whether each job that this peer keeps has another keeper that is ready. An unread file does not say whose it is.
@@ -24,6 +26,7 @@ class Mender {
 
   cluster::Context& context_;
   store::ReportStore& store_;
+  std::set<std::string> salvaged_;
   wire::Scope scope_;
 };
 

@@ -158,6 +158,7 @@ std::string Repair::drain_awaits() const {
   if (still_seated()) return "its last windows are being sealed";
   if (segments_.has_unread_logs()) return "a file of its raw events, which its log names, cannot be read";
   if (!drain_.holds()) return "its raw events are being copied";
+  if (context_.hides_reports) return "some of its reports cannot be read, and no other peer has given them";
   std::vector<wire::Address> with_the_reports;
   for (const LiveDisk& disk : live_disks(context_, true)) {
     const auto& health = context_.roll.health(disk.peer);

@@ -168,9 +168,14 @@ struct ReportStore::Impl {
     for (auto& [group, chunks] : groups) recover(group, std::move(chunks));
     marked_unfilled = std::ranges::count(disk.list(), kUnfilledMark) > 0;
     unfilled = marked_unfilled || jobs.empty();
-    for (const FileKind& kind : {kUnreadableFiles, kSupersededFiles}) {
-      for (const FileName& name : adopt_files(disk, kind)) aside[name.text(kind)] = name;
-    }
+    for (const FileName& name : adopt_files(disk, kUnreadableFiles)) note_unreadable(name);
+    for (const FileName& name : adopt_files(disk, kSupersededFiles)) aside[name.text(kSupersededFiles)] = name;
+  }
+
+  void note_unreadable(const FileName& name) {
+    aside[name.text(kUnreadableFiles)] = name;
+    const std::scoped_lock lock(mutex);
+    unreadable.insert(name.text(kUnreadableFiles));
   }
 
   // Takes these chunks as a job's, up to the last sound report in them. What follows that was torn by a crash.
@@ -475,6 +480,7 @@ struct ReportStore::Impl {
   bool unfilled = false, marked_unfilled = false;  // under the second mutex
   std::map<std::string, std::uint64_t> edits;      // by job
   std::map<std::string, FileName> aside;           // under the first mutex
+  std::set<std::string> unreadable;                // of those; under the second
   std::unordered_map<std::string, Tail> tails;     // under the second
 };
 
@@ -614,8 +620,11 @@ std::vector<ReportStore::Range> ReportStore::drop(const Surplus& retired) {
       impl_->drop_oldest_chunk(impl_->jobs.find(name));
     std::erase_if(impl_->aside, [&, group = group_of(name), floor = floor](const auto& file) {
       const bool is_retired = file.second.group == group && static_cast<WindowId>(file.second.number) < floor;
-      if (is_retired) impl_->disk.remove(file.first);
-      return is_retired;
+      if (!is_retired) return false;
+      impl_->disk.remove(file.first);
+      const std::scoped_lock lock(impl_->mutex);
+      impl_->unreadable.erase(file.first);
+      return true;
     });
     if (!had || impl_->jobs.contains(name)) continue;
     HOLDUP_ASSERT(had->last < floor);
@@ -679,10 +688,27 @@ void ReportStore::recover_again(bool set_aside) {
     chunks = impl_->unread.at(group);
     const FileName name = file_of(group, chunks.back().first);
     impl_->disk.rename(name.text(kReportFiles), name.text(kUnreadableFiles));
-    impl_->aside[name.text(kUnreadableFiles)] = name;
+    impl_->note_unreadable(name);
     chunks.pop_back();
     impl_->recover(group, chunks);
   }
+}
+
+std::set<std::string> ReportStore::unreadable_files() const {
+  const std::scoped_lock lock(impl_->mutex);
+  return impl_->unreadable;
+}
+
+std::vector<Published> ReportStore::read_aside(const std::string& file) {
+  const std::scoped_lock disk_lock(impl_->disk_mutex);
+  const auto found = impl_->aside.find(file);
+  if (found == impl_->aside.end()) return {};
+  const auto opened = impl_->disk.open(file);
+  const Blob contents = opened->read(0, opened->size());
+  std::vector<Published> reports;
+  for (const Record& record : decode(contents.view(), found->second.group, static_cast<WindowId>(found->second.number)))
+    reports.push_back(unpack<Published>(record.packed));
+  return reports;
 }
 
 bool ReportStore::reexamine(const Damage& damage) {

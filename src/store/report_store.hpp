@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -115,6 +116,10 @@ class ReportStore {
   // Reads again the files that it is `blind` to. With `set_aside` it renames those that still fail, and goes on
   // without them. Throws Error.
   void recover_again(bool set_aside);
+  // The files that were so renamed, in any boot, and are not retired.
+  std::set<std::string> unreadable_files() const;
+  // The sound reports of one of those. Throws Error if it still cannot be read.
+  std::vector<Published> read_aside(const std::string& file);
   // Reads the file again. Returns whether the damage has passed.
   bool reexamine(const Damage& damage);
   // Replaces the damaged file that these are all the reports of, if it is still there. Throws Error.

@@ -223,5 +223,34 @@ TEST_F(FleetHistory, AKeeperWithANewDiskDoesNotAnswerBeforeItsFellowsAreBack) {
   EXPECT_EQ(replaced.boot()->reports.runs("job0").back().first, oracle.reports("job0").begin()->first);
 }
 
+TEST_F(FleetHistory, OutlastsLongReadErrorsWhileAllItsKeepersDrain) {
+  for (auto& [address, peer] : peers) peer.settings.reports.bytes = kMiB;  // for small files
+  restart_all();
+  stage.world.run_for(40 * kSecond);
+  const std::vector<wire::Address> leaving = keepers("job0");
+  for (const wire::Address& address : leaving) {
+    sim::Machine& peer = peers.at(address);
+    const std::string ending = std::to_string(peer.boot()->reports.range("job0")->first);
+    std::ranges::copy_if(peer.disk.list(), std::back_inserter(peer.disk.unreadable_files),
+                         [&](const std::string& file) { return file.ends_with(ending); });
+    EXPECT_THROW(peer.boot()->reports.read("job0", 0, 1), Error);
+  }
+  end_all_jobs();
+  stage.world.run_for(40 * kSecond);
+  add_peer("f");
+  for (const wire::Address& address : leaving) {
+    stage.world.run_for(3 * kSecond);
+    peers.at("f").order(Order::drain, address);
+  }
+  const auto all_drained = [&] {
+    return std::ranges::count_if(peers.at("f").status()->peers, &PeerState::drained) == std::ssize(leaving);
+  };
+  EXPECT_FALSE(within(180, all_drained));
+  for (auto& [address, peer] : peers) peer.disk.unreadable_files.clear();
+  ASSERT_TRUE(within(60, all_drained));
+  for (const wire::Address& address : keepers("job0"))
+    EXPECT_EQ(peers.at(address).boot()->reports.runs("job0").back().first, oracle.reports("job0").begin()->first);
+}
+
 }  // namespace
 }  // namespace holdup::peer

@@ -115,5 +115,26 @@ TEST_F(UnsoundDisks, APeerThatCannotReadIsDrainedIfOthersHaveAllOfIt) {
   EXPECT_EQ(fewest_copies("job", 0, published(), {"a", "b", "c"}), 2);
 }
 
+TEST_F(UnsoundDisks, ReportsThatWereSetAsideAreTakenBackIfNoOtherPeerHasThem) {
+  retention.bytes = 16 * kKiB;
+  start("c");
+  retention = {};
+  run_on({{"a", 200}, {"b", 200}});
+  const WindowId first = peers.at("a").reports.range("job")->first;
+  world.run_for(30 * kSecond);
+  ASSERT_GT(peers.at("c").reports.range("job")->first, first);
+  for (const char* peer : {"a", "b"}) {
+    unreadable_files = peers.at(peer).disk.list();
+    std::erase_if(unreadable_files, [](const std::string& file) { return !file.starts_with("reports-"); });
+    unreadable_files.push_back("unreadable" + unreadable_files.at(0).substr(std::strlen("reports")));
+    restart_with_its_disk(peer);
+  }
+  world.run_for(20 * kSecond);
+  ASSERT_GT(peers.at("a").reports.range("job").value().first, first);
+  peers.at("a").disk.unreadable_files.clear();
+  world.run_for(20 * kSecond);
+  for (const char* peer : {"a", "b"}) EXPECT_EQ(peers.at(peer).reports.runs("job").back().first, first) << peer;
+}
+
 }  // namespace
 }  // namespace holdup::peer
