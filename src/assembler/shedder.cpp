@@ -16,15 +16,13 @@ constexpr Nanos kOwnPause = kSecond, kUpsetFor = 2 * kSecond;
 // Peers that are overloaded may seem to come and go all the time.
 constexpr Nanos kBetweenUpsets = 10 * kSecond;
 
-std::uint64_t weight_of(const cluster::Job& job) {
-  if (job.manifests.empty()) return 0;
-  const cluster::Manifest& latest = *job.manifests.rbegin()->second;
-  std::uint64_t weight = latest.events + kWorkerWeight * latest.keys.size();
-  for (const analysis::ShedWorker& worker : latest.spec.shed_workers) weight += worker.dropped;
+}  // namespace
+
+std::uint64_t weight_of(const cluster::Manifest& manifest) {
+  std::uint64_t weight = manifest.events + kWorkerWeight * manifest.keys.size();
+  for (const analysis::ShedWorker& worker : manifest.spec.shed_workers) weight += worker.dropped;
   return weight;
 }
-
-}  // namespace
 
 Shedder::Shedder(cluster::Context& context) : context_(context) { scope_.spawn(keep_watching()); }
 
@@ -55,7 +53,8 @@ void Shedder::weigh_jobs() {
   for (const auto& [name, job] : context_.ledger().jobs) {
     const StreamId stream = job.record->stream;
     const std::uint64_t lately = before.contains(stream) ? before.at(stream).weight / 16 * 15 : 0;
-    const std::uint64_t weight = std::max(weight_of(job), lately);
+    const std::uint64_t weight =
+        std::max(job.manifests.empty() ? 0 : weight_of(*job.manifests.rbegin()->second), lately);
     if (weight < context_.least_shed_weight || !job.needed_from()) continue;
     watches_.insert(before.extract(stream));
     watches_[stream].job = name;

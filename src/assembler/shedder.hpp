@@ -14,6 +14,8 @@
 
 namespace holdup::assembler {
 
+std::uint64_t weight_of(const cluster::Manifest& manifest);
+
 class Shedder {
  public:
   explicit Shedder(cluster::Context& context);

@@ -1,4 +1,5 @@
 // A cluster that has become a fleet: where its reports are, and what they survive.
+#include "analysis/open_bugs.hpp"
 #include "cluster/protocol.hpp"
 #include "peer/fleet_fixture.hpp"
 #include "wire/rpc.hpp"
@@ -117,6 +118,24 @@ TEST_F(Fleet, NoticesAHungDiskThatHasNoReportsToSave) {
   EXPECT_TRUE(within(8, [&] { return !hung.ready() && !hazards(*other.status()).empty(); }));
   EXPECT_EQ(hung.status()->why_not_ready, "its disk does not answer");
   EXPECT_TRUE(within(40, [&] { return healthy(); }));
+}
+
+// A peer that steps in for another which is no slower than itself only adds to the load that made both late.
+TEST_F(Fleet, AnalysesEachWindowOnceWhenAllPeersAreEquallySlow) {
+  const auto total = [&](std::string_view name) {
+    std::uint64_t count = 0;
+    for (const auto& [address, peer] : peers) {
+      const std::vector<Counter> counters = peer.status()->counters;
+      count += std::ranges::find(counters, name, &Counter::name)->value;
+    }
+    return count;
+  };
+  for (auto& [address, peer] : peers) peer.boot()->loop.analysis_delay = 100 * kSecond;
+  stage.world.run_for(10 * kSecond);  // each job has now begun as many windows as it may
+  const std::uint64_t begun = total("windows_analysed"), published = total("reports_published");
+  stage.world.run_for(20 * kSecond);
+  ASSERT_EQ(total("reports_published"), published);
+  EXPECT_OPEN_BUG(449, total("windows_analysed"), testing::Eq(begun));
 }
 
 }  // namespace
