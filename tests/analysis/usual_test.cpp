@@ -140,5 +140,15 @@ TEST(Relaunch, MoreWorkersDoNotMakeAStragglerTheUsual) {
   }
 }
 
+TEST(OpenBug, ASmallLossWithNoSuspectBecomesTheUsual) {
+  const auto cost = [](WorkerId, Nanos now) { return now > ms(20'000) ? ms(45) : ms(40); };
+  EXPECT_OPEN_BUG(343, computing(cost).play(70).back()["health"]["throughput"].get<double>(), testing::Lt(0.95));
+}
+
+TEST(OpenBug, AJobsFirstCheckpointIsAStop) {
+  EXPECT_OPEN_BUG(510, answers(with_chore(ms(20'000), checkpoint, steady_cost).play(30), 0),
+                  Not(Contains(StartsWith("stopped"))));
+}
+
 }  // namespace
 }  // namespace holdup::analysis
