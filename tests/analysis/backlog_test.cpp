@@ -318,7 +318,7 @@ TEST(Troughs, PunctualBatchesAreNoGrowthWhereverTheWindowsEnd) {
       Nanos now = batch;
       for (std::int64_t left = (period - ms(150)) / ms(25); left > 0; --left, now += ms(25)) {
         script[0].vitals[now] = {.backlog = left};
-        script.run(0, now, "work");
+        script.run(0, now, "work", 1);
         script.add(0, now + ms(24), Kind::output);
       }
       script[0].vitals[now] = {.backlog = 0};
