@@ -51,3 +51,6 @@ I first started no witness once 16 ended ones were uncollected. A first process 
 - A stop loses the events that were not yet delivered, which the handler used to wait for. A stop early in a window may also list the workers in the window before.
 - [Some stops read as crashes](../../docs/client.md#signals) that did not. The worst is in a container whose first process exits as soon as the job does.
   With the call that Linux 6.15 added refused, as on an older kernel, so did 21 of 160 stops of a tiny program whose parent was waiting for it.
+
+**An entrypoint script.** A second tester (a model) found that no witness started under `./entrypoint.sh`, because a shell that runs a script has the script's name.
+The first process is now known by its program as well. `test_a_stop_under_an_entrypoint_script_that_lives_on_is_no_crash` failed without that.

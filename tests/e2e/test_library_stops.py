@@ -104,6 +104,24 @@ def test_a_stop_in_a_container_is_no_crash(shared_cluster: Cluster) -> None:
     assert listed_from_now(shared_cluster, "stopped-inside")[0].get("terminated")
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root, for a PID namespace")
+@pytest.mark.parametrize("shell", ["sh", "bash"])
+def test_a_stop_under_an_entrypoint_script_that_lives_on_is_no_crash(
+    shared_cluster: Cluster, program: Path, tmp_path: Path, shell: str
+) -> None:
+    job, script = f"under-{shell}", tmp_path / "entrypoint.sh"
+    steps = [f"{program} plain {job} >said &", "until grep -qs ready said; do sleep 0.1; done", "kill $!", "sleep 600"]
+    script.write_text("\n".join([f"#!/bin/{shell}", *steps, "exit"]))
+    script.chmod(0o755)
+    command = ["unshare", "--pid", "--kill-child", "--mount-proc", str(script)]
+    with subprocess.Popen(command, env=shared_cluster.environment, cwd=tmp_path) as container:
+        try:
+            report = shared_cluster.wait_for_report(job, lambda report: report["missing"])
+        finally:
+            container.kill()
+    assert report["missing"][0].get("terminated")
+
+
 def test_a_kill_is_a_crash(shared_cluster: Cluster, program: Path) -> None:
     stop([program, "plain", "killed"], shared_cluster.environment, signal.SIGKILL)
     assert listed_from_now(shared_cluster, "killed") == [{"worker": 0, "reason": "silent"}]

@@ -62,14 +62,16 @@ bool adopts_orphans() {
 
 // The witness is an orphan, so a container's first process adopts it. A launcher would take it for one of its workers.
 bool first_process_expects_orphans() {
-  constexpr std::array<std::string_view, 12> kExpecting{"init",      "systemd",   "tini",      "docker-init",
-                                                        "dumb-init", "catatonit", "s6-svscan", "pause",
-                                                        "sh",        "bash",      "torchrun",  "pt_elastic"};
+  constexpr std::array<std::string_view, 13> kExpecting{
+      "init",  "systemd", "tini", "docker-init", "dumb-init", "catatonit", "s6-svscan",
+      "pause", "sh",      "bash", "dash",        "torchrun",  "pt_elastic"};
   std::error_code unknown;
   if (std::filesystem::read_symlink("/proc/self/ns/pid", unknown) == "pid:[4026531836]") return true;  // the machine's
   std::string name;
   std::ifstream("/proc/1/comm") >> name;
-  return std::ranges::count(kExpecting, name) > 0;
+  // A shell that runs a script has the script's name.
+  const std::string program = std::filesystem::read_symlink("/proc/1/exe", unknown).filename();
+  return std::ranges::count(kExpecting, name) + std::ranges::count(kExpecting, program) > 0;
 }
 
 // The first process of a container may never collect the orphans that it adopts, and each keeps a process id.
