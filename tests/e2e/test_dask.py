@@ -5,6 +5,7 @@ import json
 import os
 import signal
 import subprocess
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -117,6 +118,18 @@ def test_servers_with_and_without_the_adapter_work_together(tmp_path: Path, on_s
         assert dask.run_program("lookups", 2).wait(START_S) == 0
         assert [result for _, result in dask.steps()] == ["1200000"] * 2
         wait_for(lambda: "--preload holdup.dask" in dask.log("scheduler" if on_scheduler else "with"), "advice")
+
+
+def test_no_report_is_complete_beside_a_worker_that_is_not_recorded(shared_cluster: Cluster, tmp_path: Path) -> None:
+    with dask_with(shared_cluster.environment | {"HOLDUP_JOB": "mixed"}, tmp_path) as dask:
+        dask.start_scheduler()
+        dask.add_worker("with")
+        dask.add_worker("without", recorded=False)
+        dask.wait_for_workers(2)
+        first = int(time.time()) + 2
+        dask.run_program("lookups")
+        shared_cluster.wait_for_report("mixed", lambda report: report["window"] >= first + 3)
+        assert not any(report["complete"] for report in shared_cluster.reports("mixed", first))
 
 
 @pytest.mark.parametrize(

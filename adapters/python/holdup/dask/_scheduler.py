@@ -26,6 +26,10 @@ class _Member:
     is_leaving: bool = False  # on purpose
 
 
+def _is_recorded(worker: Any) -> bool:
+    return bool(worker.extra.get(ANNOUNCEMENT) == PROTOCOL)
+
+
 class SchedulerRecorder:
     def __init__(self, scheduler: Any) -> None:
         self._scheduler = scheduler
@@ -63,6 +67,9 @@ class SchedulerRecorder:
     def _tell_backlog(self) -> None:
         groups = self._scheduler.task_groups.values()
         self._loop.worker.backlog(sum(group.states[state] for group in groups for state in _UNFINISHED))
+        # A vouch for such a worker would have it accused of silence, so its events count as the scheduler's losses.
+        if unrecorded := sum(not _is_recorded(worker) for worker in self._scheduler.workers.values()):
+            self._loop.worker.lost(unrecorded)
         if time.monotonic() > self._saw_work_at + _BLIND_AFTER_S:
             self._tell_of_unrecorded_tasks()
 
@@ -76,7 +83,7 @@ class SchedulerRecorder:
 
     @guard.hook
     def _add_worker(self, worker: str, **_: object) -> None:
-        if self._scheduler.workers[worker].extra.get(ANNOUNCEMENT) != PROTOCOL:
+        if not _is_recorded(self._scheduler.workers[worker]):
             guard.say("some Dask workers are not recorded: give them --preload holdup.dask, of the scheduler's version")
             return
         number = (self._joined % _BLOCKS + 1) * NUMBERS_PER_WORKER
