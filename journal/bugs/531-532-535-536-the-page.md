@@ -12,3 +12,6 @@
 | An early answer's link said "There is no report". | A second after the last report was treated like one before the first. | It says that the report is still to come, and shows it when it does. | `test_the_second_of_an_early_answer_says_that_its_report_is_coming` |
 
 The header of a killed job still says "Live" while its reports go on, since that word describes the view. Bugs 533 and 534 were not attempted.
+
+**The page's bytes.** 2a8abeb7 took 119,400 of the 120,000 bytes that `test_the_verdict_of_a_thousand_workers_needs_few_bytes` allows, and the report's size varies from run to run.
+These fixes added about 450 bytes, and the test failed once. Responses are now compressed at gzip's level 4, not 3, which took 115,800. Its cost in CPU was not measured.

@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::size_t kLeastBytes = 512;
 // A large report shrinks to a tenth. Higher levels gain little more, for several times the CPU.
-constexpr int kGzipLevel = 3;
+constexpr int kGzipLevel = 4;
 
 class Gzip {
  public:
