@@ -10,7 +10,7 @@ These are fixed, each as the file with its number says.
 | kind | fixed |
 |---|---|
 | Stored data | 306, 401 to 405, 407 to 411, 601 to 608, 622, and most of 301 and 406. 302 was no loss. |
-| Missing workers | 307, 421 and 426. |
+| Missing workers | 307, 421, 423 and 426. |
 | Peers | 313, 320, 441 to 448, 621, 623, 625 and 626. |
 | Harm to the job | 315, 461 to 464, 466 to 471, and 611 to 617. |
 | Answers | 333, 501, 503 to 514, 516 to 518, and 520. |
@@ -20,11 +20,11 @@ These are open, the worst of each kind first.
 
 | bug | what is left |
 |---|---|
-| 422, 309, 310, 423 | False `complete`: a reused block, a replaced process that runs on, and a Dask worker that is not recorded. [A patch](../unlanded/vouches-by-process.patch.xz) passes the scripts of 422, 310, 424 and 425, but 6% of the simulation's seeds fail with it. |
+| 422, 309, 310 | False `complete`: a reused block, and a replaced process that runs on. [A patch](../unlanded/vouches-by-process.patch.xz) passes the scripts of 422, 310, 424 and 425, but 6% of the simulation's seeds fail with it. |
 | 424, 425, 427 to 429, 308, 347 | Workers are listed wrongly, many vouches stop a job's reports, and a relayed `latest` goes back. |
 | 627 | A shedding elastic job names its new workers under `missed`. A shed segment moves the next watermark's `unacknowledged_from` back, and `note_workers` then marks workers that had not begun. |
 | 304, 305 | One upgrade of 36 jobs gave other reports. `upkeep/upgrade.py jobs=36 seed=1` from 5d27c27 then showed 64 faults on busy cores, the last a `complete` report with 68 events against 94; no control was run. A recovery while the ledger grows is safer, and not proved safe. |
-| 301, 406 | A restore sets aside the reports that are newer than the ledger's backup. With full quotas, an absence can still evict a sixteenth of the pins. |
+| 301, 406 | A restore sets aside the reports that are newer than the ledger's backup. With full quotas, an absence can still evict a sixteenth of the pins. Beside a drained peer that is not yet removed, a reboot of 20 s cost 6 of 16: `Pinner::copy_missing` lets every copy evict while any peer is `draining`. |
 | 449, 314, 303 | 2,000 jobs collapse six peers. |
 | 624 | A job that outgrows its link in two steps never sheds. `weight_of` counts only the events that reached the last manifest. |
 | 628 | `feed` drops events when its job sheds, though the manual says that it waits. |
@@ -34,7 +34,7 @@ These are open, the worst of each kind first.
 | 331, 332, 334 to 346, 348, 502, 515, 519, 618 | Wrong or late answers. 331, 338, 340, 343, 502 and 515 are mended in part. |
 | 533, 534 | The page just after a relaunch, and its unsteady text. |
 | 539, 354 to 357 | Four of the manual's contradictions need fixes in the product, and the version is still 0.4.0. |
-| 358 to 365 | The checkers' excuses, and the tests that were loosened. A second reader found two more. The census now excuses a report that any one peer has retired, and should need all keepers but one to have done so. `Stopping.BySigtermIsStatedAndStillKills` allows the goodbye to come after the death, and sanitized builds skip it. |
+| 358 to 365 | The checkers' excuses, and the tests that were loosened. A second reader found two more. The census now excuses a report that any one peer has retired, and should need all keepers but one to have done so. `Stopping.BySigtermIsStatedAndStillKills` allows the goodbye to come after the death, and sanitized builds skip it. `Overload::end` lets new requests overtake queued ones, and should send those in order. |
 
 Fixes for 301, 307 and 313, teams, renewal and a shorter manual had once been written on branches. Those branches were lost, with the record of their last check, so the bugs were fixed afresh.
 
@@ -47,6 +47,10 @@ These are leads that nobody has followed.
 - Two drains did not end in 60 s, one beside a full disk and one with slow syncs. A restart beside a full disk stopped reports for 26 s.
 - `upkeep/restart_lets_small_peer_erase_history` still said that its bug showed in one of two runs, though the history was about what the budget holds.
 - The planner still seats a peer whose disk hangs, a ledger seat may go to a full disk, and an export is renamed without a sync.
+- When a gap in the reports has only aged out, `why` says that the cluster was down. A starting peer does not seem to catch a failed sync.
+- A Java recorder now takes a monitor that a caller of `worker.now()` may hold. The witness's `LD_LIBRARY_PATH` can end with a colon.
+- `accuracy --tasks --elastic --tell 50` is worse than in 2a8abeb7 for seeds 93000061 and 93000102.
+- No new tester has run the fixes of restores, failing disks, Java, Spark, Flink and MPI, nor those of 505, 506, 510 and 520.
 - Repeated `MPI_Iprobe` made a fivefold straggler thousands of times slower, and `MPI_Ibarrier` briefly drew a false `slow_link`.
 
 ## Older open bugs
