@@ -14,8 +14,9 @@ find_library(HOLDUP_STATIC_CRYPTO libcrypto.a REQUIRED)
 file(GLOB sources CONFIGURE_DEPENDS src/*.cpp)
 add_library(holdup_openmpi MODULE ${sources} preload/symbols.c)
 target_compile_definitions(holdup_openmpi PRIVATE _GNU_SOURCE)
-target_link_libraries(holdup_openmpi PRIVATE holdup_in_library holdup_wire ${HOLDUP_STATIC_SSL} ${HOLDUP_STATIC_CRYPTO}
-                                             PkgConfig::HOLDUP_MPI)
+# The client is named before OpenSSL's archives, or the linker would take the shared libraries for it.
+target_link_libraries(holdup_openmpi PRIVATE holdup_in_library holdup_client holdup_wire ${HOLDUP_STATIC_SSL}
+                                             ${HOLDUP_STATIC_CRYPTO} PkgConfig::HOLDUP_MPI)
 target_link_options(holdup_openmpi PRIVATE ${exports} -static-libstdc++)
 set_target_properties(holdup_openmpi PROPERTIES SKIP_BUILD_RPATH ON)
 

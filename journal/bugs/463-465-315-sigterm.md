@@ -54,3 +54,5 @@ I first started no witness once 16 ended ones were uncollected. A first process 
 
 **An entrypoint script.** A second tester (a model) found that no witness started under `./entrypoint.sh`, because a shell that runs a script has the script's name.
 The first process is now known by its program as well. `test_a_stop_under_an_entrypoint_script_that_lives_on_is_no_crash` failed without that.
+
+**MPI's witness** moved the client behind OpenSSL's archives on the link line, so the recorder needed the shared OpenSSL. The test of its dependencies caught that.
