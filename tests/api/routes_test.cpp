@@ -262,7 +262,9 @@ TEST(IndexMemory, IsTakenFromTheJobWithTheMost) {
   peer.publish("long", incident + std::string(1000, '.') + incident);
   peer.publish("short", incident);
   const auto count = [&](const char* job) { return peer.json(job_path(job, "incidents"))["incidents"].size(); };
-  EXPECT_TRUE(eventually([&] { return count("long") == 1; }));
+  // Until the index has caught up, the answer is 503.
+  const auto is_indexed = [&] { return !testing::Matches(refuses(Code::unavailable))([&] { count("long"); }); };
+  EXPECT_TRUE(eventually([&] { return is_indexed() && count("long") == 1; }));
   EXPECT_EQ(count("short"), 1);
 }
 
