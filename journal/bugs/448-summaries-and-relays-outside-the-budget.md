@@ -12,4 +12,4 @@ Saving smaller files was the other way. With thousands of jobs, their names alon
 **Cost.** A peer that is short of memory summarises each report twice, and relays in smaller pieces.
 
 **A changed test.** With little memory, summaries are now made twice. Under the sanitizers, on busy cores, that took `IndexMemory.IsTakenFromTheJobWithTheMost` past the 2 s
-after which a request gets 503. The test now asks again on a 503, within the same 20 s, and its assertions are unchanged.
+after which a request gets 503. The test now asks again on that 503, within the same 20 s. A second reader (a model) rejected a first form that swallowed other errors too.
