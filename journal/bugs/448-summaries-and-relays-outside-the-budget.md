@@ -11,5 +11,5 @@ Saving smaller files was the other way. With thousands of jobs, their names alon
 
 **Cost.** A peer that is short of memory summarises each report twice, and relays in smaller pieces.
 
-**A changed test.** With little memory, summaries are now made twice. Under the sanitizers, on busy cores, that took `IndexMemory.IsTakenFromTheJobWithTheMost` past the 2 s
-after which a request gets 503. The test now asks again on that 503, within the same 20 s. A second reader (a model) rejected a first form that swallowed other errors too.
+**A bug that this caused.** Summaries that had been let go were made again from one report at a time, which took ten times as long. Under the sanitizers, on busy cores, two tests
+then got a 503. The first answer was to let a test ask again, which was wrong. The reports are now read in batches, the tests are unchanged, and they take 20 and 28 ms, against 97 and 358.

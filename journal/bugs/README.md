@@ -20,7 +20,7 @@ These are open, the worst of each kind first.
 
 | bug | what is left |
 |---|---|
-| 422, 309, 310 | False `complete`: a reused block, and a replaced process that runs on. [A patch](../unlanded/vouches-by-process.patch.xz) passes the scripts of 422, 310, 424 and 425, but 6% of the simulation's seeds fail with it. |
+| 422, 309, 310 | False `complete`: a reused block, and a replaced process that runs on. [A patch](../unlanded/vouches-by-process.patch.xz) passes the scripts of 422, 310, 424 and 425, but 17 of 300 `--elastic` seeds and 10 of 160 `--lives` seeds fail with it. Three of those list a process that finished before its vouch, and the rest are not traced. It also widens three of the oracle's excuses. |
 | 424, 425, 427 to 429, 308, 347 | Workers are listed wrongly, many vouches stop a job's reports, and a relayed `latest` goes back. |
 | 627 | A shedding elastic job names its new workers under `missed`. A shed segment moves the next watermark's `unacknowledged_from` back, and `note_workers` then marks workers that had not begun. |
 | 304, 305 | One upgrade of 36 jobs gave other reports. `upkeep/upgrade.py jobs=36 seed=1` from 5d27c27 then showed 64 faults on busy cores, the last a `complete` report with 68 events against 94; no control was run. A recovery while the ledger grows is safer, and not proved safe. |

@@ -266,10 +266,12 @@ void Index::save(const std::string& name, Job& job) {
   if (file.summaries.size() < std::exchange(job.unsaved, 0)) {
     file.summaries.clear();
     for (WindowId last = job.before_unsaved; last < job.history.latest().window; last = file.summaries.back().window) {
-      const std::vector<store::Published> next = reports_.read(name, last + 1, 1);
+      const std::vector<store::Published> next = reports_.read(name, last + 1, kReportsPerStep);
       if (next.empty() || next.front().window > job.history.latest().window) return;  // they have aged out
       if (file.summaries.empty()) file.previous = next.front().previous;
-      file.summaries.push_back(summarize(next.front()));
+      for (const store::Published& report : next) {
+        if (report.window <= job.history.latest().window) file.summaries.push_back(summarize(report));
+      }
     }
   }
   const std::string file_name = fmt::format("{}{:012}{}", file_prefix(name), file.summaries.front().window, kSuffix);

@@ -262,15 +262,7 @@ TEST(IndexMemory, IsTakenFromTheJobWithTheMost) {
   peer.publish("long", incident + std::string(1000, '.') + incident);
   peer.publish("short", incident);
   const auto count = [&](const char* job) { return peer.json(job_path(job, "incidents"))["incidents"].size(); };
-  EXPECT_TRUE(eventually([&] {
-    try {
-      return count("long") == 1;
-    } catch (const Refusal& refusal) {
-      EXPECT_EQ(refusal.code, Code::unavailable);
-      EXPECT_THAT(refusal.what(), HasSubstr("still indexing"));
-      return false;
-    }
-  }));
+  EXPECT_TRUE(eventually([&] { return count("long") == 1; }));
   EXPECT_EQ(count("short"), 1);
 }
 
