@@ -58,6 +58,11 @@ class RoutingService final : public Service {
 
   // A transaction that may have reached etcd is never sent again.
   wire::Task<std::optional<Revision>> commit(Transaction transaction) override {
+    // The other members of a second cluster may not have heard of the first yet.
+    if (!supervisor_.gossip().elder().empty()) {
+      co_await wire::sleep(loop_, kPause);
+      co_return std::nullopt;
+    }
     Commit request{.transaction = std::move(transaction), .ledger = home()};
     const Nanos deadline = loop_.now() + kCommitTimeout;
     for (const bool insist : {false, true}) {
