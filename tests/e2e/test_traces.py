@@ -161,6 +161,18 @@ def test_a_failed_export_leaves_the_old_file(shared_cluster: Cluster, fed_twice:
     assert [path.read_bytes() for path in tmp_path.iterdir()] == [precious]
 
 
+@pytest.mark.parametrize(
+    "first",
+    [{"ev": "output"}, {"ev": "send", "to": 0, "ch": 0, "seq": 0}, {"ev": "recv", "from": 0, "ch": 0, "seq": 0}],
+)
+def test_a_worker_that_restarts_with_any_event_is_not_listed(tmp_path: Path, first: Json) -> None:
+    run, end = {"ev": "run", "op": "work"}, {"ev": "end"}
+    events = [(0, run), (1440, end), (1441, first), (1700, run), (3500, end)]
+    lines = [json.dumps({"t": (1_800_000_000_000 + ms) * 10**6, "worker": 0, **event}) for ms, event in events]
+    (tmp_path / "job.jsonl").write_text("\n".join(lines))
+    assert [report["missing"] for report in analyze(tmp_path / "job.jsonl")] == [[]] * 4
+
+
 def test_feeding_sealed_windows_says_so(shared_cluster: Cluster, fed_twice: list[Json]) -> None:
     result = shared_cluster.run("feed", EXAMPLES / "lost-send.jsonl", "--job", "twice", "--at", fed_twice[0]["window"])
     assert result.returncode == 1 and " 0 acknowledged" in result.stdout and "not every event" in result.stderr
