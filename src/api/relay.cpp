@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <charconv>
 #include <future>
 #include <list>
 
@@ -15,15 +16,50 @@ namespace {
 constexpr std::chrono::seconds kRelayPatience{6};
 // A peer that is paused or cut off says nothing, so the next is asked too.
 constexpr std::chrono::milliseconds kAskNextKeeperAfter{300}, kWatchKeepersEvery{10};
-constexpr const char* kRelayedMark = "relayed";
 
-std::string relayed_path(const Request& request) {
+std::string relayed_path(const Call& call) {
+  const Request& request = call.request;
   std::map<std::string, std::string> query = request.query;
   if (std::string last = request.header("last-event-id"); !last.empty()) query["after"] = std::move(last);
-  std::string path = fmt::format("{}?{}=1", request.path, kRelayedMark);
+  std::string path = fmt::format("{}?{}={}", request.path, kRelayedMark, call.services.served.newest(call.job));
   for (const auto& [name, value] : query) path += fmt::format("&{}={}", percent_encode(name), percent_encode(value));
   return path;
 }
+
+// Notes the windows that a keeper's answer tells of, before the reader gets them.
+class WindowWatch {
+ public:
+  explicit WindowWatch(const Call& call) : served_(&call.services.served), job_(call.job) {}
+
+  void begin(const Client::Headers& headers) {
+    if (headers.contains(kNewestHeader)) note(headers.at(kNewestHeader));
+    has_events_ = headers.contains("content-type") && headers.at("content-type").starts_with("text/event-stream");
+  }
+  // Each report in a stream of events follows a line with its window. A part may end anywhere in a line.
+  void read(std::string_view part) {
+    constexpr std::string_view kId = "id: ";
+    constexpr std::size_t kLongestId = 24;
+    while (has_events_ && !part.empty()) {
+      const std::size_t end = part.find('\n');
+      line_ += part.substr(0, std::min(end, kLongestId - line_.size()));
+      if (end == std::string_view::npos) return;
+      if (line_.starts_with(kId)) note(std::string_view(line_).substr(kId.size()));
+      line_.clear();
+      part.remove_prefix(end + 1);
+    }
+  }
+
+ private:
+  void note(std::string_view digits) {
+    WindowId window = 0;
+    std::from_chars(digits.begin(), digits.end(), window);
+    served_->note(job_, window);
+  }
+
+  Served* served_;
+  std::string job_, line_;
+  bool has_events_ = false;
+};
 
 // A call to one keeper. Unless its response is taken, it hangs up when it is destroyed.
 class Attempt {
@@ -31,13 +67,18 @@ class Attempt {
   Attempt(const Call& call, std::string keeper, std::shared_ptr<void> slot) : keeper_(std::move(keeper)) {
     const auto begun = std::make_shared<std::promise<Client::Headers>>();
     headers_ = begun->get_future();
-    const auto fetch = [peer = Client(keeper_, call.services.credentials), path = relayed_path(call.request),
-                        slot = std::move(slot), begun, stop = hang_up_.get_token()](const traces::ByteSink& sink) {
+    const auto fetch = [peer = Client(keeper_, call.services.credentials), path = relayed_path(call),
+                        unread = WindowWatch(call), slot = std::move(slot), begun,
+                        stop = hang_up_.get_token()](const traces::ByteSink& sink) {
       bool has_begun = false;
-      const auto begin = [&](const Client::Headers& theirs) {
+      WindowWatch watch = unread;
+      const auto begin = [&](Client::Headers theirs) {
+        watch.begin(theirs);
+        theirs.erase(kNewestHeader);
         if (!std::exchange(has_begun, true)) begun->set_value(theirs);
       };
       const auto pass_on = [&](std::string_view part) {
+        watch.read(part);
         sink(part);
         return true;
       };

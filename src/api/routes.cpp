@@ -24,6 +24,14 @@ void Call::require_current() const {
   if (services.backend.reports().mending()) {
     throw Refusal(Code::unavailable, "this peer found damage in its reports, and is fetching them again");
   }
+  if (status.job(job) == nullptr || has_aged_out(job)) return;
+  if (newest_held() < std::max(services.served.newest(job), request.number(kRelayedMark).value_or(0)))
+    throw Refusal(Code::unavailable, fmt::format("this peer has yet to fetch the latest report of job '{}'", job));
+}
+
+WindowId Call::newest_held() const {
+  const auto range = services.backend.reports().range(job);
+  return range ? range->last : 0;
 }
 
 bool Call::is_local() const { return request.number("local").value_or(0) != 0; }

@@ -11,12 +11,18 @@
 #include "api/places.hpp"
 #include "api/reader_memory.hpp"
 #include "api/remote_jobs.hpp"
+#include "api/served.hpp"
 
 namespace holdup::api {
 
 class Index;
 class Pinner;
 class PinStore;
+
+// A relayed request has this in its query, with the newest report that the relaying peer has served. The keeper's
+// answer has its own newest in this header.
+inline constexpr const char* kRelayedMark = "relayed";
+inline constexpr const char* kNewestHeader = "holdup-newest";
 
 // Bounds how many responses of a costly kind are under way. It must outlive them.
 class Slots {
@@ -50,6 +56,7 @@ struct Services {
   Lookout lookout{credentials};
   RemoteJobs remote_jobs{credentials};
   Places places;
+  Served served;
 };
 
 struct Call {
@@ -60,6 +67,8 @@ struct Call {
 
   // Throws Refusal unless this peer keeps the job's reports, has caught up, and has lost none of them since.
   void require_current() const;
+  // The window of the job's last report on this peer, or 0.
+  WindowId newest_held() const;
   // Whether another peer asks for what this one has itself.
   bool is_local() const;
   // Whether the ledger says that this job is over.

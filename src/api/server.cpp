@@ -84,6 +84,10 @@ Response answer_from_reports(const Route& route, const Call& call) {
   try {
     Response response = route.answer(call);
     call.require_current();
+    if (const WindowId newest = call.newest_held(); newest != 0) {
+      call.services.served.note(call.job, newest);
+      if (call.request.query.contains(kRelayedMark)) response.headers[kNewestHeader] = std::to_string(newest);
+    }
     return response;
   } catch (const Error&) {
     call.require_current();

@@ -30,6 +30,9 @@ class ThreeKeepers : public testing::Test {
   void fall_behind(int peer) {
     peers.at(peer).backend.change([](peer::Status& status) { status.current = false; });
   }
+  void catch_up(int peer) {
+    peers.at(peer).backend.change([](peer::Status& status) { status.current = true; });
+  }
 
   const std::string there = "there/a b";
   std::array<TestPeer, 3> peers{TestPeer(), TestPeer(), TestPeer()};
@@ -54,6 +57,44 @@ TEST_F(ThreeKeepers, OneKeeperIsEnoughAndNoneIsNeverTakenForNoReports) {
   const Json listed = peers[0].json("/api/v1/jobs")["jobs"].at(1);
   EXPECT_EQ(listed["waiting_for"], "the peers that keep its reports");
   EXPECT_FALSE(listed.contains("aged_out"));
+}
+
+TEST_F(ThreeKeepers, ARelayNeverServesLessThanBefore) {
+  const std::map<std::string, std::string> queries{{"latest", ""}, {"reports", ""}, {"stream", "to=1800000005"}};
+  WindowId newest = kStart + 2;
+  for (const auto& [resource, query] : queries) {
+    fall_behind(2);
+    peers[1].publish(there, ".");
+    EXPECT_THAT(peers[0].get(job_path(there, resource) + query), testing::HasSubstr(std::to_string(++newest)));
+
+    // As after a pause, the other keeper does not yet know that it is behind.
+    fall_behind(1);
+    catch_up(2);
+    for (const char* later : {"latest", "reports", "timeline", "incidents"})
+      EXPECT_THAT([&] { peers[0].get(job_path(there, later)); }, refuses(Code::unavailable)) << resource << later;
+    catch_up(1);
+    EXPECT_EQ(peers[0].json(job_path(there, "latest"))["window"], newest) << resource;
+    peers[2].publish(there, ".");
+  }
+}
+
+TEST_F(ThreeKeepers, ARelayNeverServesLessThanItHasStreamed) {
+  fall_behind(2);
+  const auto publish = [&](const Client::Headers&) { peers[1].publish(there, "."); };
+  const auto read_on = [](std::string_view) { return true; };
+  peers[0].client().stream(job_path(there, "stream") + "to=1800000003", kPatience, read_on, publish);
+  fall_behind(1);
+  catch_up(2);
+  EXPECT_THAT([&] { peers[0].get(job_path(there, "latest")); }, refuses(Code::unavailable));
+}
+
+TEST_F(ThreeKeepers, ANewKeeperNeverServesLessThanItRelayed) {
+  EXPECT_EQ(peers[0].json(job_path(there, "latest"))["window"], kStart + 2);
+  peers[0].publish(there, "..");
+  peers[0].backend.change([](peer::Status& status) { status.keeping = std::make_shared<cluster::Keeping>(); });
+  EXPECT_THAT([&] { peers[0].get(job_path(there, "latest")); }, refuses(Code::unavailable));
+  peers[0].publish(there, "3");
+  EXPECT_EQ(peers[0].json(job_path(there, "latest"))["window"], kStart + 2);
 }
 
 TEST_F(ThreeKeepers, EachListsAllJobsAndHasMetricsOfItsOwn) {
