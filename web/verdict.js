@@ -17,6 +17,8 @@ const HEALTH_TONES = {slower: "bad", stopped: "bad", unknown: "warn"};
 
 // The job's own workers that lack events. A refused one belongs to another launch.
 const lacking = ({missing}) => missing.filter(({reason}) => reason !== "refused").length;
+// Whether all that is missing is the word of processes that others have replaced.
+const onlyReplaced = ({missing}) => missing.length > 0 && missing.every(({replaced}) => replaced);
 
 // The processes of the silent workers, by name and host.
 function lostProcesses({missing, workers}) {
@@ -42,10 +44,11 @@ function gist(report) {
   }
   const lost = lostProcesses(report);
   const title = complete ? "There is no verdict for this second"
-    : lacking(report) === 0 ? (missing.length > 0 ? "Events of another launch were refused" : "Events are missing")
-      : events === 0 && lacking(report) === workers.length ? "No events came from any worker"
-        : lost.length === 1 ? `No events come from process ${lost[0]}`
-          : `Events are missing from ${count(lacking(report))} of ${plural(workers.length, "worker")}`;
+    : onlyReplaced(report) ? "A process that was replaced may still be running"
+      : lacking(report) === 0 ? (missing.length > 0 ? "Events of another launch were refused" : "Events are missing")
+        : events === 0 && lacking(report) === workers.length ? "No events came from any worker"
+          : lost.length === 1 ? `No events come from process ${lost[0]}`
+            : `Events are missing from ${count(lacking(report))} of ${plural(workers.length, "worker")}`;
   return {tone: "warn", label: KINDS.unknown, title};
 }
 
@@ -81,7 +84,8 @@ function facts(report, when, live) {
   const {verdict, complete, missing, workers, health} = report;
   const finding = isFinding(verdict.kind);
   const gap = lacking(report) > 0 ? `${count(lacking(report))} of ${count(workers.length)} missing`
-    : missing.length > 0 ? "Another launch refused" : "Storage lost";
+    : onlyReplaced(report) ? "Replaced process unheard"
+      : missing.length > 0 ? "Another launch refused" : "Storage lost";
   return [
     verdict.process && ["Process", partLink("process", verdict.process)],
     verdict.host && ["Host", partLink("host", verdict.host)],
@@ -143,7 +147,8 @@ function caveats(report) {
   const {missing, missed, given_up: givenUp, shed_ms: shedMs, conflicts, verdict} = report;
   const lost = lostProcesses(report);
   const listed = (reason, text) => {
-    const workers = missing.filter(entry => entry.reason === reason).map(entry => entry.worker);
+    const workers = missing.filter(each => (each.replaced ? "replaced" : each.reason) === reason)
+      .map(each => each.worker);
     return workers.length > 0 && `${text} ${workers.length > 1 ? "workers" : "worker"} ${someOf(workers, 12)}.`;
   };
   return [
@@ -152,6 +157,7 @@ function caveats(report) {
     listed("silent", "Nothing came in time from"),
     lost.length > 0 && `${lost.length > 1 ? "Their processes are" : "The process is"} ${someOf(lost, 4)}.`,
     listed("refused", "Another launch of the job was refused as"),
+    listed("replaced", "A process that was replaced may still be running"),
     shedMs
       ? `holdup is overloaded, and shed ${shedMs} ms of this second.`
       : listed("dropped", "Events were dropped by"),

@@ -1,6 +1,7 @@
 #include "assembler/arrivals.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "assembler/vouching.hpp"
 #include "segment/envelope.hpp"
@@ -61,18 +62,10 @@ class SliceNews {
 
 std::vector<cluster::Turnout> merge_turnouts(const Polled& replies) {
   std::vector<cluster::Turnout> all;
-  const auto append = [](auto& to, const auto& from) { std::ranges::copy(from, std::inserter(to, to.end())); };
   for (const auto& [peer, reply] : replies) {
-    for (const cluster::Turnout& told : reply.elastic) {
-      cluster::Turnout& turnout = cluster::turnout_of(all, told.launch);
-      for (const auto& [source, workers] : told.workers) append(turnout.workers[source], workers);
-      append(turnout.coordinators, told.coordinators);
-      append(turnout.vouches, told.vouches);
-      append(turnout.hindsight.vouches, told.hindsight.vouches);
-      append(turnout.hindsight.newcomers, told.hindsight.newcomers);
-    }
+    for (const cluster::Turnout& told : reply.elastic) cluster::turnout_of(all, told.launch).add(told);
   }
-  std::erase_if(all, [](const cluster::Turnout& turnout) { return turnout.workers.empty(); });
+  std::erase_if(all, [](const cluster::Turnout& turnout) { return turnout.sources.empty(); });
   return all;
 }
 
@@ -86,31 +79,30 @@ struct Assurance {
     }
     for (const cluster::Run& run : table.runs) {
       const bool is_silent = std::ranges::count(turnouts, run.launch, &cluster::Turnout::launch) == 0;
-      if (is_silent && !run.vouches.empty()) add(run, {}, window);
+      if (is_silent && !run.vouches.empty() && !run.sources.empty()) add(run, {}, window);
     }
   }
 
   void add(const cluster::Run& run, const cluster::Turnout& turnout, WindowId window) {
     coordinated &= !turnout.coordinators.empty();
-    cluster::Vouches vouches = run.vouches;
-    learn_vouches(vouches, turnout.vouches, turnout.hindsight, window);
-    const auto is_dismissed = [&](WorkerId worker) { return dismissal_of(vouches, worker) != nullptr; };
+    const Vouching vouching(run, turnout, window);
+    const auto is_dismissed = [&](cluster::Handle handle, const auto& workers) {
+      return std::ranges::all_of(workers,
+                                 [&](WorkerId worker) { return vouching.dismissal_of(handle, worker) != nullptr; });
+    };
     for (const auto& [id, source] : run.sources) {
-      if (!std::ranges::all_of(source.workers, is_dismissed)) continue;
+      if (!is_dismissed({id, source.began}, source.workers)) continue;
       dismissed.insert(id);
-      if (source.heard_until != 0 && !turnout.workers.contains(id)) gone.insert(id);
+      if (source.heard_until != 0 && !turnout.sources.contains(id)) gone.insert(id);
     }
-    for (const auto& [id, workers] : turnout.workers) {
-      if (std::ranges::all_of(workers, is_dismissed)) dismissed.insert(id);
-      for (const WorkerId worker : workers) {
-        const auto vouched = wire::find_block(vouches, worker);
-        if (vouched != vouches.end()) vouched->second.answered = true;
-        any_stranger |= vouched == vouches.end() && !turnout.coordinators.contains(id);
-      }
+    for (const auto& [id, presence] : turnout.sources) {
+      const auto workers = std::views::keys(presence.opened);
+      if (is_dismissed({id, presence.began}, workers)) dismissed.insert(id);
+      any_stranger |= !turnout.coordinators.contains(id) &&
+                      !std::ranges::all_of(workers, [&](WorkerId worker) { return vouching.covers(worker); });
     }
-    for (const auto& [first, vouched] : vouches) {
-      if (is_owed(vouched, turnout.hindsight, window)) (vouched.vouch.is_dismissed() ? any_leaving : any_owed) = true;
-    }
+    for (const cluster::Vouched* vouched : vouching.owed())
+      (vouching.dismissal_of(*vouched) != nullptr ? any_leaving : any_owed) = true;
   }
 
   bool coordinated = true;

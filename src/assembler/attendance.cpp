@@ -25,6 +25,10 @@ using wire::Statement;
 
 // So that a launch which comes back still knows which of its workers had finished.
 constexpr std::size_t kRunsRemembered = 4;
+// One that has vouched for a process that is still owed is remembered for longer.
+constexpr std::size_t kOwingRunsRemembered = 32;
+// Of all the sources that are replaced. Past it, the oldest expire, and the others keep the reports partial.
+constexpr std::size_t kReplacedWorkersKept = kMaxWorkers;
 constexpr Nanos kNever = std::numeric_limits<Nanos>::max();
 
 constexpr std::uint16_t bit(int slice) { return static_cast<std::uint16_t>(1U << static_cast<unsigned>(slice)); }
@@ -32,11 +36,18 @@ constexpr std::uint16_t bit(int slice) { return static_cast<std::uint16_t>(1U <<
 // An elastic run forgets its lives.
 bool has_run(const Run& run) { return run.launch.is_elastic() ? run.began != 0 : !run.lives.empty(); }
 
+// Adds one if there is none.
+Run& run_of(std::vector<Run>& runs, const wire::Launch& launch) {
+  const auto found = std::ranges::find(runs, launch, &Run::launch);
+  return found != runs.end() ? *found : runs.emplace_back(Run{.launch = launch});
+}
+
 // What the window has of one source.
 struct Showing {
   std::size_t run = 0;
   bool spoke = false, closed = false, departs = false;
   bool has_segments = false, analysed = false;
+  bool drops_out = false;                       // of its run, as it has expired or been replaced
   std::map<WorkerId, wire::Life> lives;         // as it closed the window
   std::map<segment::Key, std::uint16_t> named;  // likewise
   std::map<segment::Key, wire::Recorded> shed;  // those of them with slices that were
@@ -63,13 +74,14 @@ class RollCall {
   Attendance take() && {
     begin();
     hear_statements();
-    hear_coordinators();
     trace_segments();
+    hear_coordinators();
     choose_run();
     set_segments_aside();
     list_undelivered();
     list_shed();
     expire();
+    list_replaced();
     count_generation();
     name_version();
     list_lives();
@@ -115,6 +127,22 @@ class RollCall {
         hear(*statement);
       }
     }
+    for (const Statement* statement : statements) {
+      for (const auto& [id, time] : statement->deaths) note_death(id, time);
+    }
+  }
+
+  void note_death(SourceId id, Nanos time) {
+    Run* run = showings_.contains(id) ? &runs()[showings_.at(id).run] : among_replaced(id);
+    if (run == nullptr) return;
+    Nanos& died_by = run->sources.at(id).died_by;
+    died_by = died_by == 0 ? time : std::min(died_by, time);
+  }
+
+  Run* among_replaced(SourceId id) {
+    std::vector<Run>& replaced = result_.table.replaced;
+    const auto found = std::ranges::find_if(replaced, [id](const Run& run) { return run.sources.contains(id); });
+    return found == replaced.end() ? nullptr : &*found;
   }
 
   // That of most workers, and of the newer process in a tie. A process with none has no say.
@@ -130,19 +158,28 @@ class RollCall {
     if (most != support.end()) result_.spec.version = most->first;
   }
 
-  void admit(const Statement& statement) {
-    auto run = std::ranges::find(runs(), statement.launch, &Run::launch);
-    if (run == runs().end()) run = runs().insert(run, {.launch = statement.launch});
-    if (run->sources.empty()) run->began = statement.began;
-    run->sources[statement.source] = {.began = statement.began,
-                                      .process = statement.process,
-                                      .heard_until = std::clamp<Nanos>(statement.began, 1, end_),
-                                      .version = statement.version};
-    showings_[statement.source].run = static_cast<std::size_t>(run - runs().begin());
+  void admit(const wire::Launch& launch, SourceId id, Source known) {
+    Run& run = run_of(runs(), launch);
+    if (run.sources.empty()) run.began = known.began;
+    known.member = false;
+    run.sources[id] = std::move(known);
+    showings_[id].run = static_cast<std::size_t>(&run - runs().data());
+  }
+
+  void readmit(Run& replaced, SourceId id) {
+    admit(replaced.launch, id, std::move(replaced.sources.extract(id).mapped()));
   }
 
   void hear(const Statement& statement) {
-    if (!showings_.contains(statement.source)) admit(statement);
+    if (Run* replaced = among_replaced(statement.source)) readmit(*replaced, statement.source);
+    if (!showings_.contains(statement.source)) {
+      admit(statement.launch, statement.source,
+            {.began = statement.began,
+             .process = statement.process,
+             .heard_until = std::clamp<Nanos>(statement.began, 1, end_),
+             .version = statement.version,
+             .whereabouts = statement.whereabouts});
+    }
     Showing& showing = showings_.at(statement.source);
     Run& run = runs()[showing.run];
     if (run.launch != statement.launch) return;
@@ -165,12 +202,15 @@ class RollCall {
       if (closes) showing.lives[life.worker] = life;
       if (life.was_lived()) note_life(run, statement, life);
     }
-    if (!closes || !run.launch.is_elastic()) return;
+    if (!run.launch.is_elastic()) return;
+    turnouts_[showing.run].add(statement);
+    if (!closes) return;
     const auto still_stated = std::views::keys(showing.lives);
     source(statement.source).workers.assign(still_stated.begin(), still_stated.end());
     source(statement.source).unstated.clear();
     run.coordinated |= statement.coordinated;
-    std::ranges::copy(statement.vouches, std::back_inserter(vouches_[showing.run]));
+    if (const auto& untracked = statement.untracked)
+      run.untracked = untracked->with(run.untracked.value_or(*untracked));
   }
 
   // A provisional watermark comes first, and may tell of less that was shed.
@@ -183,15 +223,14 @@ class RollCall {
     result_.spec.shed = std::max<int>(result_.spec.shed, std::bit_width(recorded.shed));
   }
 
-  const cluster::Hindsight& hindsight_of(const Run& run) const {
-    static const cluster::Hindsight kNone;
-    const auto found = std::ranges::find(fenced_.polled, run.launch, &cluster::Turnout::launch);
-    return found == fenced_.polled.end() ? kNone : found->hindsight;
-  }
-
   void hear_coordinators() {
+    static const Run kNew;
     for (std::size_t i = 0; i < runs().size(); ++i) {
-      learn_vouches(runs()[i].vouches, vouches_[i], hindsight_of(runs()[i]), fenced_.window);
+      if (!runs()[i].launch.is_elastic()) continue;
+      cluster::Turnout& turnout = turnouts_[i];
+      const auto polled = std::ranges::find(fenced_.polled, runs()[i].launch, &cluster::Turnout::launch);
+      if (polled != fenced_.polled.end()) turnout.hindsight = polled->hindsight;
+      vouchings_.try_emplace(i, i < before_.runs.size() ? before_.runs[i] : kNew, turnout, fenced_.window);
     }
   }
 
@@ -244,15 +283,47 @@ class RollCall {
         if (fenced_.segments.contains(key)) origins_[key] = {id, showing.run};
       }
     }
+    readmit_by_segments(by_process);
     for (const auto& [key, delivered] : fenced_.segments) {
       const auto [origin, unnamed] = origins_.try_emplace(key);
       if (unnamed) origin->second = guess_origin(key, by_process);
-      if (origin->second.source == 0) continue;
+      if (origin->second.source == 0) {
+        note_legacy_life(key.worker, delivered);
+        continue;
+      }
       showings_.at(origin->second.source).has_segments = true;
       Nanos& heard_until = source(origin->second.source).heard_until;
       heard_until = std::max(heard_until, start_ + std::bit_width(delivered.slices) * kSliceLength);
       if (!showings_.at(origin->second.source).closed) note_unstated_life(origin->second, key.worker, delivered);
     }
+  }
+
+  void readmit_by_segments(std::multimap<Incarnation, SourceId>& by_process) {
+    if (result_.table.replaced.empty()) return;
+    std::set<Incarnation> unnamed;
+    for (const auto& [key, delivered] : fenced_.segments) {
+      if (!origins_.contains(key)) unnamed.insert(segment::process_of(key.incarnation));
+    }
+    for (Run& replaced : result_.table.replaced) {
+      for (auto each = replaced.sources.begin(); each != replaced.sources.end();) {
+        const SourceId id = each->first;
+        const Incarnation process = (each++)->second.process;
+        if (!unnamed.contains(process)) continue;
+        readmit(replaced, id);
+        by_process.emplace(process, id);
+      }
+    }
+  }
+
+  // A life from before an upgrade has no source, so only its segments can tell whether it ended.
+  void note_legacy_life(WorkerId worker, const Delivered& delivered) {
+    const auto known = current().lives.find(worker);
+    if (known == current().lives.end() || known->second.source != 0) return;
+    LatestLife& life = known->second;
+    const Nanos until = start_ + std::bit_width(delivered.slices) * kSliceLength - 1;
+    if (until < life.until || (until == life.until && delivered.ends != 0)) return;
+    life.until = until;
+    life.state = delivered.ends != 0 ? LifeState::ended : LifeState::expired;
   }
 
   // Segments tell of a life that began after its source's last statement.
@@ -362,7 +433,27 @@ class RollCall {
     return origin.run != current_ || !enrol(worker) || overlaps_.is_run_throughout(worker, origin.source);
   }
 
-  void list(const Origin& origin, WorkerId worker) { (is_second(origin, worker) ? refused_ : silent_).insert(worker); }
+  void list(const Origin& origin, WorkerId worker) { list(origin, worker, was_stopped(origin, worker)); }
+
+  void list(const Origin& origin, WorkerId worker, bool stopped) {
+    if (is_second(origin, worker)) return void(refused_.insert(worker));
+    silent_.insert(worker);
+    if (!stopped) at_fault_.insert(worker);
+  }
+
+  const wire::Vouch* dismissal_of(std::size_t run, cluster::Handle handle, WorkerId worker) const {
+    const auto vouching = vouchings_.find(run);
+    return vouching == vouchings_.end() ? nullptr : vouching->second.dismissal_of(handle, worker);
+  }
+
+  // Whether the process was stopped on purpose, by its own word or its coordinator's.
+  bool was_stopped(const Origin& origin, WorkerId worker) {
+    const Run& run = runs()[origin.run];
+    const wire::Vouch* dismissed = dismissal_of(origin.run, run.handle_of(origin.source), worker);
+    const auto life = run.lives.find(worker);
+    return (dismissed != nullptr && dismissed->was_stopped()) ||
+           (life != run.lives.end() && life->second.state == LifeState::terminated);
+  }
 
   void list_shed() {
     std::map<WorkerId, std::uint64_t> dropped;
@@ -403,14 +494,11 @@ class RollCall {
     }
   }
 
-  // After how many windows with nothing of it a source expires. At 0, it need only have stated nothing in this one.
+  // After how many windows with nothing of it a source is out of its run. At 0, it need only have stated nothing in
+  // this one.
   std::uint32_t lease_of(SourceId id) {
     const Source& silent = source(id);
     const Run& run = runs()[showings_.at(id).run];
-    const auto is_written_off = [&](WorkerId worker) {
-      return listed_until(run.vouches, worker).value_or(end_) < end_;
-    };
-    if (!run.vouches.empty() && std::ranges::all_of(silent.workers, is_written_off)) return fenced_.deliverable ? 0 : 1;
     if (&run != &current()) {
       const bool is_successor = current().launch.run != run.launch.run ||
                                 (!current().launch.is_elastic() && current().lives.size() == current().launch.workers);
@@ -429,25 +517,77 @@ class RollCall {
   }
 
   void expire() {
-    for (const auto& [id, showing] : showings_) {
+    for (auto& [id, showing] : showings_) {
       Source& known = source(id);
       const bool outlived = fenced_.window < known.resumes_with;
       if (!outlived) known.resumes_with = 0;
       known.silent_windows = showing.is_heard() || outlived ? 0 : known.silent_windows + (fenced_.deliverable ? 1 : 0);
       if (showing.spoke || outlived) continue;
-      const std::uint32_t lease = std::min(lease_of(id), fenced_.lease);
-      if (known.silent_windows >= lease) result_.expired.push_back(id);
+      const auto is_written_off = [&, &id = id, &showing = showing](WorkerId worker) {
+        const wire::Vouch* dismissed = dismissal_of(showing.run, {id, known.began}, worker);
+        return dismissed != nullptr && listed_until(*dismissed) < end_;
+      };
+      const bool written_off =
+          (fenced_.deliverable || known.silent_windows > 0) && std::ranges::all_of(known.workers, is_written_off);
+      showing.drops_out = written_off || known.silent_windows >= std::min(lease_of(id), fenced_.lease);
+      if (!showing.drops_out) continue;
+      if (is_owed(showing.run, id, known)) {
+        run_of(result_.table.replaced, runs()[showing.run].launch).sources[id] = known;
+        result_.replaced.push_back(id);
+      } else {
+        announce_expiry(id, known);
+      }
     }
-    for (const SourceId id : result_.expired) expired_.insert(source(id).workers.begin(), source(id).workers.end());
   }
 
-  bool has_expired(SourceId id) const { return std::ranges::binary_search(result_.expired, id); }
+  // Whether later windows have to list a source that is out of its run.
+  bool is_owed(std::size_t run, SourceId id, const Source& known) const {
+    const auto is_dismissed = [&](WorkerId worker) {
+      const wire::Vouch* dismissed = dismissal_of(run, {id, known.began}, worker);
+      return dismissed != nullptr && dismissed->until < end_;
+    };
+    const bool is_dead = known.died_by != 0 && known.died_by < end_;
+    return known.silent_windows < fenced_.lease && !is_dead && !std::ranges::all_of(known.workers, is_dismissed);
+  }
+
+  void announce_expiry(SourceId id, const Source& known) {
+    result_.expired.push_back(id);
+    expired_.insert(known.workers.begin(), known.workers.end());
+  }
+
+  // Rule 5. Rule 1 has listed the sources that are replaced in this window.
+  void list_replaced() {
+    std::vector<std::tuple<std::uint32_t, SourceId, Run*>> by_silence;
+    for (Run& replaced : result_.table.replaced) {
+      for (auto& [id, known] : replaced.sources) {
+        if (!showings_.contains(id)) {
+          replaced_.insert(known.workers.begin(), known.workers.end());
+          known.silent_windows += fenced_.deliverable ? 1 : 0;
+        }
+        by_silence.emplace_back(known.silent_windows, id, &replaced);
+      }
+    }
+    std::ranges::sort(by_silence);
+    std::size_t workers = 0;
+    for (const auto& [silence, id, replaced] : by_silence) {
+      const Source& known = replaced->sources.at(id);
+      const auto run = std::ranges::find(runs(), replaced->launch, &Run::launch) - runs().begin();
+      if (workers < kReplacedWorkersKept && is_owed(static_cast<std::size_t>(run), id, known)) {
+        workers += known.workers.size();
+        continue;
+      }
+      announce_expiry(id, known);
+      replaced->sources.erase(id);
+    }
+    std::erase_if(result_.table.replaced, [](const Run& run) { return run.sources.empty(); });
+    std::ranges::sort(result_.expired);
+  }
 
   // Launches that give no run are told apart only by all their sources having been replaced. An elastic one may do that
   // at any time.
   bool is_relaunched() {
     const auto remains = [&](const auto& entry) {
-      return entry.second.member && (showings_.at(entry.first).is_heard() || !has_expired(entry.first));
+      return entry.second.member && (showings_.at(entry.first).is_heard() || !showings_.at(entry.first).drops_out);
     };
     return current().launch.run.empty() && !current().launch.is_elastic() && any_analysed_ &&
            !before_.current().lives.empty() && std::ranges::none_of(current().sources, remains) &&
@@ -514,24 +654,27 @@ class RollCall {
     }
   }
 
-  // Rule 3, for elastic runs. Those that are not analysed only have their accounts kept.
+  // Rule 3, for elastic runs. Those that are not analysed list only the processes that were never heard.
   void list_owed() {
-    for (Run& run : runs()) {
-      if (!run.launch.is_elastic()) continue;
-      std::set<SourceId> leaving;
-      for (const auto& [id, known] : run.sources) {
-        if (leaves(id)) leaving.insert(id);
-      }
-      const Owed owed = settle_accounts(run, hindsight_of(run), fenced_.window, leaving);
+    const bool deserted = result_.table.replaced.empty() &&
+                          std::ranges::all_of(std::views::keys(showings_), [this](SourceId id) { return leaves(id); });
+    for (const auto& [i, vouching] : vouchings_) {
+      Run& run = runs()[i];
+      const Owed owed = settle_accounts(run, vouching, fenced_.window, deserted);
       expired_.insert(owed.written_off.begin(), owed.written_off.end());
-      if (&run != &current()) continue;
-      for (const WorkerId worker : owed.unanswered) list({0, current_}, worker);
-      for (const WorkerId worker : owed.lost) enrol(worker) ? lost_.push_back(worker) : list({0, current_}, worker);
-      const std::set<WorkerId> relieved = relieved_in(run);
+      if (i != current_) {
+        replaced_.insert(owed.unheard.begin(), owed.unheard.end());
+        continue;
+      }
+      for (const WorkerId worker : relieved_in(run)) at_fault_.erase(worker);
+      for (const auto& [worker, stopped] : owed.unanswered) list({0, current_}, worker, stopped);
+      for (const WorkerId worker : owed.lost) {
+        enrol(worker) ? lost_.push_back(worker) : list({0, current_}, worker);
+        if (!was_stopped({run.lives.at(worker).source, current_}, worker)) at_fault_.insert(worker);
+      }
       std::set<WorkerId> listed = silent_;
       listed.insert(lost_.begin(), lost_.end());
-      std::ranges::copy_if(listed, std::back_inserter(result_.spec.terminated),
-                           [&](WorkerId worker) { return was_stopped(run, worker) || relieved.contains(worker); });
+      std::ranges::set_difference(listed, at_fault_, std::back_inserter(result_.spec.terminated));
     }
   }
 
@@ -548,14 +691,16 @@ class RollCall {
     return workers;
   }
 
-  bool leaves(SourceId id) const { return showings_.at(id).departs || has_expired(id); }
+  bool leaves(SourceId id) const { return showings_.at(id).departs || showings_.at(id).drops_out; }
 
   // Takes out the sources that have left, and puts the present run first.
   void tidy_table() {
-    for (Run& run : runs()) {
-      for (const auto& [id, known] : run.sources) {
-        if (leaves(id)) note_leaving(run, known, showings_.at(id).departs);
+    for (auto& [i, vouching] : vouchings_) {
+      for (const auto& [id, known] : runs()[i].sources) {
+        if (showings_.at(id).drops_out) vouching.note_loss({id, known.began}, known.workers);
       }
+    }
+    for (Run& run : runs()) {
       std::erase_if(run.sources, [&](const auto& entry) { return leaves(entry.first); });
       for (auto& [id, known] : run.sources) {
         if (showings_.at(id).closed) known.heard_until = 0;
@@ -568,12 +713,16 @@ class RollCall {
           life.until = 0;
         }
       }
-      if (run.launch.is_elastic()) forget_workers(run);
+    }
+    for (const auto& [i, vouching] : vouchings_) {
+      vouching.store(runs()[i], i == current_);
+      close_accounts(runs()[i], turnouts_.at(i), !result_.table.has_sources());
     }
     std::rotate(runs().begin(), runs().begin() + static_cast<std::ptrdiff_t>(current_),
                 runs().begin() + static_cast<std::ptrdiff_t>(current_) + 1);
     for (std::size_t i = runs().size() - 1; i >= kRunsRemembered; --i) {
-      if (runs()[i].sources.empty()) runs().erase(runs().begin() + static_cast<std::ptrdiff_t>(i));
+      if (runs()[i].sources.empty() && (runs()[i].vouches.empty() || i >= kOwingRunsRemembered))
+        runs().erase(runs().begin() + static_cast<std::ptrdiff_t>(i));
     }
     current_ = 0;
     std::erase_if(result_.table.departed, [&](const auto& entry) { return entry.second <= fenced_.window; });
@@ -586,8 +735,8 @@ class RollCall {
     if (empty >= fenced_.lease) empty = kLeaseWindows;
     const bool any_running = std::ranges::any_of(
         current().lives, [](const auto& entry) { return entry.second.state == LifeState::running; });
-    result_.reported = !fenced_.segments.empty() || !silent_.empty() || !refused_.empty() || !missed_.empty() ||
-                       any_running || (!lost_.empty() && was_mourned);
+    result_.reported = !fenced_.segments.empty() || !silent_.empty() || !refused_.empty() || !replaced_.empty() ||
+                       !missed_.empty() || any_running || (!lost_.empty() && was_mourned);
     tidy_table();
     result_.over = !result_.table.has_sources() && !(current().has_lost_lives() && empty < kLeaseWindows);
 
@@ -599,7 +748,8 @@ class RollCall {
     spec.generation = result_.table.generation;
     spec.workers = current().launch.workers;
     spec.silent.assign(silent_.begin(), silent_.end());
-    spec.refused.assign(refused_.begin(), refused_.end());
+    std::ranges::set_difference(replaced_, refused_, std::back_inserter(spec.replaced));
+    std::ranges::set_union(replaced_, refused_, std::back_inserter(spec.refused));
     spec.expired.assign(expired_.begin(), expired_.end());
     spec.missed.assign(missed_.begin(), missed_.end());
     spec.refused_events.assign(refused_events_.begin(), refused_events_.end());
@@ -620,8 +770,10 @@ class RollCall {
   std::map<segment::Key, Origin> origins_;
   Overlaps overlaps_{fenced_.window};
   bool any_analysed_ = false;
-  std::map<std::size_t, std::vector<wire::Vouch>> vouches_;  // that are stated, by run
-  std::set<WorkerId> enrolled_, silent_, refused_, missed_, expired_;
+  std::map<std::size_t, cluster::Turnout> turnouts_;  // by elastic run
+  std::map<std::size_t, Vouching> vouchings_;         // likewise
+  std::set<WorkerId> at_fault_;  // those of the silent that some process lacks which was not stopped on purpose
+  std::set<WorkerId> enrolled_, silent_, refused_, missed_, expired_, replaced_;
   std::vector<WorkerId> unborn_, lost_;
   std::map<WorkerId, std::uint64_t> refused_events_;
 };
@@ -633,6 +785,9 @@ void check_invariants(const cluster::SourceTable& table) {
     for (const auto& [worker, life] : run.lives) {
       HOLDUP_ASSERT(life.state != LifeState::running || run.sources.contains(life.source));
     }
+  }
+  for (const Run& run : table.replaced) {
+    for (const auto& [id, source] : run.sources) HOLDUP_ASSERT(seen.insert(id).second && !table.departed.contains(id));
   }
 }
 

@@ -5,7 +5,8 @@
 //  2. each worker with a named segment that is absent, or with a segment that no watermark names;
 //  3. each declared worker that never started, or whose latest life failed or expired; in an elastic launch,
 //     each that elastic_run.hpp says is owed;
-//  4. each worker with a segment that is set aside, as only one launch, and one source of each worker, is analysed.
+//  4. each worker with a segment that is set aside, as only one launch, and one source of each worker, is analysed;
+//  5. the workers of each source that has been replaced, in a way that accuses none of them.
 // The analysis adds those whose own segments tell of drops. A segment that its watermark says was shed is absent for a
 // known reason, so its worker is listed with the count of its events, and not as silent.
 //
@@ -26,8 +27,8 @@ namespace holdup::assembler {
 
 // A source expires after so many windows with nothing of it. A job that has died is reported for as long.
 inline constexpr std::uint32_t kLeaseWindows = 60;
-// That is, unless older sources have all its workers: then it is waited for only a little longer than the grace.
-// If younger ones have them all, it has been replaced, and expires at once.
+// If younger sources have all its workers, it is replaced at once. If older ones have, it is first waited for a little
+// longer than the grace. One that is replaced expires early only by its dismissal, or on proof that it has died.
 inline constexpr std::uint32_t kSpareLeaseWindows = 10;
 
 struct FencedWindow {
@@ -46,7 +47,7 @@ struct Attendance {
   // Has the generation, its workers, and all that is listed. The rest is left for the sealer.
   analysis::WindowSpec spec;
   std::map<segment::Key, std::uint16_t> set_aside;  // and in which slices
-  std::vector<wire::SourceId> expired;
+  std::vector<wire::SourceId> expired, replaced;    // in this window
   bool begins_generation = false;
   bool reported = false;  // a window in which nothing ran, and nothing can be missing, has no report
   bool over = false;      // no later window will have one, unless a source says hello

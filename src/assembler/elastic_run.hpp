@@ -2,10 +2,9 @@
 // coordinator's vouches that say who is owed, and both must be forgotten in time for the table to stay small.
 //
 // Invariants:
-//  - A life that was cut short, or a vouch that nobody answers, is listed until a report announces that it is written
-//  off.
+//  - A life that was cut short, or a vouch that is not answered, is listed until a report announces its write-off.
 //  - A life is kept while a source still states it, so that an old life cannot pass for its worker's latest.
-//  - A run with no sources has no vouches.
+//  - A run with no sources owes only processes that were never heard. A job with no sources has no vouches.
 #pragma once
 
 #include "assembler/vouching.hpp"
@@ -13,22 +12,16 @@
 namespace holdup::assembler {
 
 struct Owed {
-  std::set<WorkerId> unanswered;   // the first workers of vouches
-  std::set<WorkerId> lost;         // whose latest lives were cut short
-  std::set<WorkerId> written_off;  // those of both that later reports will not list
+  std::map<WorkerId, bool> unanswered;  // the first workers of vouches, and whether those were all stopped on purpose
+  std::set<WorkerId> unheard;           // those of them whose processes no other rule lists
+  std::set<WorkerId> lost;              // whose latest lives were cut short
+  std::set<WorkerId> written_off;       // those of all these that later reports will not list
 };
 
-// Once the run has the window's statements, and before those of its sources that are `leaving` have left.
-Owed settle_accounts(cluster::Run& run, const cluster::Hindsight& hindsight, WindowId window,
-                     const std::set<wire::SourceId>& leaving);
-
-// Whether the worker's process was stopped on purpose, by its own word or its coordinator's.
-bool was_stopped(const cluster::Run& run, WorkerId worker);
-
-// Its vouch is owed again, unless the source said goodbye and cannot have been an earlier vouch's process.
-void note_leaving(cluster::Run& run, const cluster::Source& source, bool said_goodbye);
+// Once the run has the window's statements, and before any of its sources has left. If `deserted`, all the job's will.
+Owed settle_accounts(cluster::Run& run, const Vouching& vouching, WindowId window, bool deserted);
 
 // Once the sources that were leaving have left.
-void forget_workers(cluster::Run& run);
+void close_accounts(cluster::Run& run, const cluster::Turnout& turnout, bool deserted);
 
 }  // namespace holdup::assembler

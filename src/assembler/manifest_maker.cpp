@@ -26,6 +26,7 @@ cluster::Manifest make_manifest(const std::string& job, StreamId stream, const W
   cluster::Manifest manifest{attendance.spec, stream};
   manifest.spec.job = job;
   manifest.expired_sources = attendance.expired;
+  manifest.replaced_sources = attendance.replaced;
   // Look-ups stop at the generation's start, and at a window with no report.
   const bool continues =
       before != nullptr && before->stream == stream && before->spec.generation == manifest.spec.generation;

@@ -1,11 +1,6 @@
 #include "assembler/overlaps.hpp"
 
 namespace holdup::assembler {
-namespace {
-
-constexpr Nanos kClockError = 5 * kMillisecond;
-
-}  // namespace
 
 std::uint16_t Overlaps::slice_with(Nanos time) const {
   const bool inside = time >= start_ && time - start_ < kWindowLength;
@@ -20,7 +15,7 @@ void Overlaps::add(segment::Key key, const Claim& claim) {
   if (const auto& life = claim.latest) {
     if (life->began < start_) begins = 0;
     if (life->state != wire::LifeState::running) course.stops |= slice_with(life->until);
-    if (slice_with(life->began) == first && slice_with(life->began + kClockError) != first) course.barely = first;
+    if (slice_with(life->began) == first && slice_with(life->began + wire::kClockError) != first) course.barely = first;
   }
   courses_[key] = course;
   Hold& hold = holds_[key.worker][course.age];

@@ -37,10 +37,12 @@ wire::Task<wire::Locate::Reply> Planner::locate(wire::Locate request) {
     reply.time = time->now;
     reply.uncertainty = time->uncertainty;
   }
-  if (const cluster::Job* job = context_.ledger().job(request.job)) {
+  const cluster::Job* job = context_.ledger().job(request.job);
+  if (job != nullptr) {
     reply.stream = job->record->stream;
     reply.open_from = first_slice(job->record->decided + 1);
   }
+  reply.suspects = suspects_.choose(job, request, context_.loop.now());
   co_return reply;
 }
 

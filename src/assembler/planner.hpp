@@ -2,6 +2,7 @@
 
 #include "assembler/shedder.hpp"
 #include "assembler/splitting.hpp"
+#include "assembler/suspects.hpp"
 #include "cluster/context.hpp"
 
 namespace holdup::assembler {
@@ -27,6 +28,7 @@ class Planner {
   SplitRule split_rule_;
   Nanos waited_for_founders_ = 0;
   Shedder shedder_{context_};
+  Suspects suspects_;
   wire::Scope scope_;
 };
 

@@ -111,7 +111,8 @@ std::string Registrar::obstacle(const Filing& filing) const {
     }
     if (sources >= kMaxSources) return fmt::format("the job has its limit of {} processes", kMaxSources);
     if (std::ranges::count(runs, launch, &cluster::Run::launch) > 0) return "";
-    if (runs.size() >= kMaxLaunches) return fmt::format("the job has its limit of {} launches at once", kMaxLaunches);
+    const std::size_t launches = std::ranges::count_if(runs, [](const auto& run) { return !run.sources.empty(); });
+    if (launches >= kMaxLaunches) return fmt::format("the job has its limit of {} launches at once", kMaxLaunches);
   }
   if (analysis::least_window_bytes(launch.workers) <= wire::MemoryPool::largest(context_.memory.windows)) return "";
   return fmt::format("a peer with {} MiB of memory cannot analyse a job of {} workers", context_.memory.total / kMiB,

@@ -1,63 +1,252 @@
 #include "assembler/vouching.hpp"
 
 #include <algorithm>
+#include <limits>
 
 namespace holdup::assembler {
 namespace {
 
-bool has_lapsed(const wire::Vouch& vouch, WindowId window) {
-  return vouch.is_dismissed() && vouch.until + wire::kVouchRemembered <= window_start(window);
+using cluster::Handle;
+using cluster::Vouched;
+
+constexpr Nanos kStillStands = std::numeric_limits<Nanos>::max();
+// A coordinator dismisses a process within so long of its leaving.
+constexpr Nanos kDismissesWithin = 5 * kSecond;
+// A run keeps so many vouches that are written off and whose processes have gone, in case a process starts late.
+constexpr std::size_t kSpentVouchesKept = 1024;
+// It keeps so many of the others. One that is not analysed keeps fewer of each, so that the table fits into the ledger.
+constexpr std::size_t kVouchesKept = kMaxWorkers + 3 * kSpentVouchesKept;
+constexpr std::size_t kVouchesKeptAside = 512;
+
+auto order_made(const wire::Vouch& vouch) { return std::tuple(vouch.began, vouch.serial); }
+
+WorkerId first_worker(const Vouched& vouched) { return vouched.vouch.first; }
+
+// When its coordinator dismissed it, or fell silent.
+Nanos end_of(const Vouched& vouched) {
+  if (vouched.vouch.is_dismissed()) return vouched.vouch.until;
+  return vouched.orphaned_at == 0 ? kStillStands : vouched.orphaned_at;
+}
+
+// Rule 4.
+bool was_earlier_user(const Vouched& vouched, Nanos left) {
+  const wire::Vouch& vouch = vouched.vouch;
+  return left != 0 && left < vouched.sure_from && !(vouch.is_dismissed() && vouch.until - kDismissesWithin <= left);
 }
 
 }  // namespace
 
-void learn_vouches(cluster::Vouches& known, const std::vector<wire::Vouch>& stated, const cluster::Hindsight& hindsight,
-                   WindowId window) {
-  std::erase_if(known, [window](const auto& entry) {
-    const cluster::Vouched& each = entry.second;
-    return each.written_off && (!each.vouch.is_dismissed() || has_lapsed(each.vouch, window));
-  });
-  for (auto& [first, each] : known) {
-    if (each.orphaned_at == 0 && !each.vouch.is_dismissed()) each.orphaned_at = window_start(window);
+Nanos listed_until(const wire::Vouch& dismissed) {
+  return dismissed.until + (dismissed.dismissal == wire::Dismissal::lost ? kLostIsNamedFor : 0);
+}
+
+Vouching::Vouching(const cluster::Run& run, const cluster::Turnout& turnout, WindowId window)
+    : start_(window_start(window)), close_(window_start(window + 1)), coordinated_(!turnout.coordinators.empty()) {
+  learn(run, turnout);
+  if (all_.empty()) return;
+  cluster::Presences presences = run.leavers;
+  for (const auto& [id, presence] : turnout.sources) cluster::merge(presences, id, presence);
+  for (auto& [id, presence] : presences) {
+    if (run.sources.contains(id) || presence.first_window <= 0 || presence.first_window >= window) continue;
+    // It is heard late, and states only the latest life of each worker.
+    for (auto& [worker, opened] : presence.opened) opened = std::min(opened, window_start(presence.first_window + 1));
   }
-  for (const wire::Vouch& vouch : stated) {
-    if (has_lapsed(vouch, window) && !known.contains(vouch.first)) continue;
-    cluster::Vouched& each = known[vouch.first];
-    if (each.vouch.began != vouch.began) {
-      const bool stood = each.vouch.began != 0 && each.vouch.began < std::min(vouch.began, window_start(window + 1)) &&
-                         !(each.vouch.is_dismissed() && each.vouch.until < window_start(window));
-      const bool in_debt = each.in_debt || (stood && !each.answered && !each.written_off);
-      each = {.vouch = vouch, .inherited = each.vouch.began != 0, .in_debt = in_debt};
-    }
+  match(all_, presences);
+  std::vector<Vouched> later = all_;
+  match(later, turnout.hindsight.newcomers);
+  for (const Vouched& each : later) accounted_.push_back(each.answered || each.has_stand_in);
+}
+
+void Vouching::learn(const cluster::Run& run, const cluster::Turnout& turnout) {
+  const auto identity = [](const wire::Vouch& vouch) { return std::tuple(vouch.first, order_made(vouch)); };
+  std::map<decltype(identity({})), std::pair<Vouched, bool>> known;
+  for (auto [first, each] : run.vouches) {
+    if (each.orphaned_at == 0 && !each.vouch.is_dismissed()) each.orphaned_at = start_;
+    each.has_stand_in = false;
+    known[identity(each.vouch)] = {each, true};
+  }
+  for (const wire::Vouch& vouch : turnout.vouches) {
+    const Vouched fresh{.vouch = vouch, .written_off = vouch.is_dismissed() && listed_until(vouch) < start_};
+    Vouched& each = known.try_emplace(identity(vouch), fresh, true).first->second.first;
     if (vouch.is_dismissed()) each.vouch = vouch;
     each.orphaned_at = 0;
   }
-  for (const wire::Vouch& vouch : hindsight.vouches) {
-    cluster::Vouched& each = known.try_emplace(vouch.first, cluster::Vouched{vouch}).first->second;
-    if (each.vouch.began == vouch.began && vouch.is_dismissed()) each.vouch = vouch;
+  for (const wire::Vouch& vouch : turnout.hindsight.vouches) {
+    Vouched& each = known.try_emplace(identity(vouch), Vouched{vouch}, false).first->second.first;
+    if (vouch.is_dismissed()) each.vouch = vouch;
+  }
+  for (const auto& [id, entry] : known) {
+    const wire::Vouch& vouch = all_.emplace_back(entry.first).vouch;
+    reach_.push_back(std::max(std::uint64_t{vouch.first} + vouch.count, reach_.empty() ? 0 : reach_.back()));
+    stated_.push_back(entry.second);
   }
 }
 
-bool is_owed(const cluster::Vouched& vouched, const cluster::Hindsight& hindsight, WindowId window) {
-  const auto newcomer = hindsight.newcomers.lower_bound(vouched.vouch.first);
-  const bool began_later = newcomer != hindsight.newcomers.end() && vouched.covers(*newcomer);
-  return !vouched.answered && !vouched.written_off && vouched.vouch.began < window_start(window + 1) && !began_later;
+std::vector<std::size_t> Vouching::covering(WorkerId worker) const {
+  std::vector<std::size_t> places;
+  const auto after = std::ranges::upper_bound(all_, worker, {}, first_worker);
+  for (auto i = static_cast<std::size_t>(after - all_.begin()); i > 0 && reach_[i - 1] > worker; --i) {
+    if (all_[i - 1].vouch.covers(worker)) places.push_back(i - 1);
+  }
+  std::ranges::sort(places, {}, [this](std::size_t i) { return std::tuple(order_made(all_[i].vouch), i); });
+  return places;
 }
 
-const wire::Vouch* dismissal_of(const cluster::Vouches& known, WorkerId worker) {
-  const auto found = wire::find_block(known, worker);
-  return found != known.end() && found->second.vouch.is_dismissed() ? &found->second.vouch : nullptr;
+// A process that is still running by then counts as one that nobody vouches for.
+bool Vouching::has_lapsed(const Vouched& vouched) const {
+  return vouched.written_off && vouched.vouch.is_dismissed() && vouched.vouch.until + wire::kVouchRemembered <= start_;
 }
 
-std::optional<Nanos> listed_until(const cluster::Vouched& vouched) {
-  const wire::Vouch& vouch = vouched.vouch;
-  if (vouch.is_dismissed()) return vouch.until + (vouch.dismissal == wire::Dismissal::lost ? kLostIsNamedFor : 0);
-  return vouched.orphaned_at == 0 ? std::nullopt : std::optional(vouched.orphaned_at + wire::kVouchRemembered - 1);
+std::vector<std::size_t> Vouching::in_force(WorkerId worker) const {
+  std::vector<std::size_t> places = covering(worker);
+  std::erase_if(places, [this](std::size_t place) { return has_lapsed(all_[place]); });
+  return places;
 }
 
-std::optional<Nanos> listed_until(const cluster::Vouches& known, WorkerId worker) {
-  const wire::Vouch* dismissed = dismissal_of(known, worker);
-  return dismissed == nullptr ? std::nullopt : listed_until({*dismissed});
+void Vouching::match(std::vector<Vouched>& vouches, const cluster::Presences& presences) const {
+  std::vector<std::tuple<Nanos, wire::SourceId, WorkerId>> openings;
+  for (const auto& [id, presence] : presences) {
+    for (const auto& [worker, opened] : presence.opened) openings.emplace_back(opened, id, worker);
+  }
+  std::ranges::sort(openings);
+  for (const auto& [opened, id, worker] : openings) {
+    const cluster::Presence& presence = presences.at(id);
+    match(vouches, {id, presence.began}, presence.left, worker, opened);
+  }
+}
+
+// Rule 1. A vouch that ended only with its coordinator may be repeated by the next one, for a process that is slow to
+// start. So may one that was dismissed so near the opening that the clocks cannot order the two.
+bool Vouching::belongs_to_next(const std::vector<std::size_t>& places, std::size_t place, Nanos opened) const {
+  const wire::Vouch& vouch = all_[place].vouch;
+  const Nanos end = end_of(all_[place]);
+  if (opened < end - wire::kClockError) return false;
+  const auto next = std::ranges::partition_point(places, [&](std::size_t other) {
+    return all_[other].vouch.began < end || order_made(all_[other].vouch) <= order_made(vouch);
+  });
+  if (next == places.end()) return false;
+  return (vouch.is_dismissed() && !vouch.released && opened >= end) ||
+         all_[*next].vouch.began <= opened + wire::kClockError;
+}
+
+void Vouching::match(std::vector<Vouched>& vouches, Handle handle, Nanos left, WorkerId worker, Nanos opened) const {
+  const std::vector<std::size_t> places = covering(worker);
+  const bool is_new =
+      std::ranges::none_of(places, [&](std::size_t place) { return vouches[place].process.is(handle); });
+  Nanos dismissed_at = kStillStands;  // rule 3
+  Nanos doubted_for = kDismissesWithin;
+  for (const std::size_t place : places) {
+    Vouched& each = vouches[place];
+    const wire::Vouch& vouch = each.vouch;
+    if (vouch.began >= close_) break;
+    const bool is_first = place == places.front();
+    const bool had_left = left != 0 && left <= vouch.began && !(is_first && coordinated_ && left >= start_);
+    const bool fits = !had_left && vouch.began < dismissed_at && !belongs_to_next(places, place, opened);
+    const bool was_there = !is_first && opened < vouch.began - wire::kClockError;
+    if (fits && (each.process.source == 0 || (is_new && !was_there && opened < each.sure_from))) {
+      each.process = handle;
+      each.opened = opened;
+      each.sure_from = was_there ? vouch.began + doubted_for : 0;
+    }
+    if (!each.process.is(handle)) {
+      each.has_stand_in |= fits && !each.answered;
+      each.answered |= fits && left != 0 && opened >= vouch.began;
+    } else if (was_earlier_user(each, left)) {
+      each.process = {};
+      each.answered = false;
+    } else {
+      each.answered = true;
+      if (vouch.released) doubted_for = wire::kVouchRemembered;
+      if (vouch.is_dismissed() && !vouch.released && each.opened < vouch.until - wire::kClockError)
+        dismissed_at = std::min(dismissed_at, vouch.until);
+    }
+  }
+}
+
+std::vector<const Vouched*> Vouching::owed() const {
+  std::vector<const Vouched*> owed;
+  for (std::size_t i = 0; i < all_.size(); ++i) {
+    if (!accounted_[i] && !all_[i].written_off && all_[i].vouch.began < close_) owed.push_back(&all_[i]);
+  }
+  return owed;
+}
+
+// A coordinator that has taken over dismisses the process on behalf of the one that is silent.
+const wire::Vouch* Vouching::dismissal_of(const Vouched& vouched) const {
+  if (vouched.vouch.is_dismissed()) return &vouched.vouch;
+  if (vouched.orphaned_at == 0) return nullptr;
+  for (const std::size_t place : covering(vouched.vouch.first)) {
+    const Vouched& other = all_[place];
+    const bool is_same = other.vouch.first == vouched.vouch.first && other.process.source == vouched.process.source;
+    if (is_same && other.vouch.is_dismissed() &&
+        other.vouch.until >= std::max(vouched.orphaned_at, vouched.vouch.began + 1))
+      return &other.vouch;
+  }
+  return nullptr;
+}
+
+// A process with no vouch of its own is dismissed with its block, if it had begun by then.
+const wire::Vouch* Vouching::dismissal_of(Handle handle, WorkerId worker) const {
+  std::vector<std::size_t> places = in_force(worker);
+  const auto is_anothers = [&](std::size_t place) { return !all_[place].process.is(handle); };
+  const auto was_over = [&](std::size_t place) { return end_of(all_[place]) <= handle.began; };
+  std::ranges::all_of(places, is_anothers) ? std::erase_if(places, was_over) : std::erase_if(places, is_anothers);
+  const auto stands = [this](std::size_t place) { return end_of(all_[place]) == kStillStands; };
+  if (places.empty() || std::ranges::any_of(places, stands)) return nullptr;
+  return dismissal_of(all_[std::ranges::max(places, {}, [this](std::size_t place) {
+    return std::pair(end_of(all_[place]), order_made(all_[place].vouch));
+  })]);
+}
+
+bool Vouching::ends(const Vouched& vouched) const {
+  const wire::Vouch* dismissed = dismissal_of(vouched);
+  if (dismissed == nullptr) return vouched.orphaned_at != 0 && vouched.orphaned_at + wire::kVouchRemembered <= close_;
+  // A lost process is not named any longer by a number that has come to mean another.
+  const auto block_and_time = [](const Vouched& each) { return std::pair(each.vouch.first, each.vouch.began); };
+  const auto later = std::ranges::lower_bound(all_, std::pair(dismissed->first, close_), {}, block_and_time);
+  const bool is_reused = dismissed->began < close_ && order_made(std::prev(later)->vouch) > order_made(*dismissed);
+  return (is_reused ? dismissed->until : listed_until(*dismissed)) < close_;
+}
+
+void Vouching::note_loss(Handle handle, const std::vector<WorkerId>& workers) {
+  for (const WorkerId worker : workers) {
+    for (const std::size_t place : covering(worker)) all_[place].answered &= !all_[place].process.is(handle);
+  }
+}
+
+// A dismissal is kept for rule 3 while its process runs on, or could return and answer for one that is unheard.
+bool Vouching::is_forgotten(const Vouched& vouched, bool runs_on) const {
+  if (!vouched.written_off) return false;
+  if (!vouched.vouch.is_dismissed()) return true;
+  if (runs_on || !has_lapsed(vouched)) return false;
+  const auto is_unheard = [this](std::size_t place) { return !all_[place].answered && !all_[place].written_off; };
+  return vouched.answered || vouched.process.source == 0 ||
+         std::ranges::none_of(covering(vouched.vouch.first), is_unheard);
+}
+
+void Vouching::store(cluster::Run& run, bool is_analysed) const {
+  std::set<Nanos> handles;
+  for (const auto& [id, source] : run.sources) handles.insert(source.began);
+  std::vector<Vouched> needed, spent;
+  for (std::size_t i = 0; i < all_.size(); ++i) {
+    Vouched each = all_[i];
+    const bool runs_on = each.process.source != 0 && handles.contains(each.process.began);
+    each.written_off |= ends(each);
+    if (stated_[i] && !is_forgotten(each, runs_on)) (each.written_off && !runs_on ? spent : needed).push_back(each);
+  }
+  const auto keep_latest = [&run](std::vector<Vouched>& vouches, std::size_t most) {
+    if (vouches.size() > most) std::ranges::stable_sort(vouches, std::greater(), end_of);
+    const auto rest = vouches.begin() + static_cast<std::ptrdiff_t>(std::min(most, vouches.size()));
+    for (auto each = vouches.begin(); each != rest; ++each) run.vouches.emplace(each->vouch.first, *each);
+    vouches.erase(vouches.begin(), rest);
+  };
+  run.vouches.clear();
+  keep_latest(spent, is_analysed ? kSpentVouchesKept : kVouchesKeptAside);
+  keep_latest(needed, is_analysed ? kVouchesKept : kVouchesKeptAside);
+  // A process whose coordinator is silent is owed for its own sake, once it has answered.
+  const auto matters = [](const Vouched& each) { return !each.answered || each.orphaned_at == 0; };
+  if (const auto lost = std::ranges::find_if(needed, matters); lost != needed.end())
+    run.untracked = {lost->vouch.first, close_, close_ + wire::kVouchRemembered};
 }
 
 }  // namespace holdup::assembler

@@ -41,9 +41,11 @@ std::string completeness(const Json& report) {
                                                         late.size() > 1 ? "s" : "", some_of(late));
   if (report.at("complete")) return fmt::format("complete: all {} workers{}", workers_in(report), missed);
   const int shed_ms = report.value("shed_ms", 0);
-  std::vector<std::string> missing, refused;
+  std::vector<std::string> missing, refused, replaced;
   for (const Json& worker : report.at("missing")) {
-    if (worker.at("reason") == "refused") {
+    if (worker.contains("replaced")) {
+      replaced.push_back(text(worker, "worker"));
+    } else if (worker.at("reason") == "refused") {
       refused.push_back(text(worker, "worker"));
     } else if (shed_ms == 0 || worker.at("reason") != "dropped") {
       missing.push_back(fmt::format("{} ({})", text(worker, "worker"), text(worker, "reason")));
@@ -58,6 +60,10 @@ std::string completeness(const Json& report) {
   if (!refused.empty()) {
     gaps.push_back(fmt::format("another launch of the job was refused as worker{} {}", refused.size() > 1 ? "s" : "",
                                some_of(refused)));
+  }
+  if (!replaced.empty()) {
+    gaps.push_back(fmt::format("a process that was replaced may still be running worker{} {}",
+                               replaced.size() > 1 ? "s" : "", some_of(replaced)));
   }
   if (report.value("given_up", false)) gaps.emplace_back("storage was given up");
   return fmt::format("PARTIAL: {}{}", fmt::join(gaps, "; "), missed);

@@ -46,8 +46,9 @@ wire::Statement read_statement(std::string_view packed) {
                    "a segment is out of range");
   }
   require_stated(statement.vouches.size() <= (launch.is_elastic() ? 2 * kMaxWorkers : 0), "it has too many vouches");
+  require_stated(statement.deaths.size() <= wire::kMaxStatedDeaths, "it has too many deaths");
+  const auto is_time = [](Nanos time) { return time > 0 && window_at(time) < kLastStatedWindow; };
   for (const wire::Vouch& vouch : statement.vouches) {
-    const auto is_time = [](Nanos time) { return time > 0 && window_at(time) < kLastStatedWindow; };
     require_stated(vouch.count > 0 && std::uint64_t{vouch.first} + vouch.count <= kWorkerNumbers &&
                        is_time(vouch.began) && vouch.dismissal <= wire::Dismissal::lost &&
                        (!vouch.is_dismissed() || is_time(vouch.until)),

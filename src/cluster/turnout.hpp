@@ -1,12 +1,7 @@
-// What holders can tell of an elastic launch before a window is fenced.
+// What a window's statements say of an elastic launch. Holders tell it before the fence, and the seal reads it afresh.
 #pragma once
 
-#include <algorithm>
-#include <map>
-#include <set>
-#include <vector>
-
-#include "wire/statement.hpp"
+#include "cluster/source_table.hpp"
 
 namespace holdup::cluster {
 
@@ -14,23 +9,25 @@ namespace holdup::cluster {
 // the past is true whether or not it was acknowledged, and to miss it only makes a report later or partial.
 struct Hindsight {
   std::vector<wire::Vouch> vouches;  // that were made or dismissed after the window
-  std::set<WorkerId> newcomers;      // of the processes that recorded nothing until after it
+  Presences newcomers;               // the processes that recorded nothing until after it
   MSGPACK_DEFINE(vouches, newcomers)
 };
 
 struct Turnout {
   wire::Launch launch;
-  std::map<wire::SourceId, std::set<WorkerId>> workers;  // that each source names in the window
-  std::set<wire::SourceId> coordinators;                 // throughout it
+  Presences sources;
+  std::set<SourceId> coordinators;  // throughout the window
   std::vector<wire::Vouch> vouches;
   Hindsight hindsight;
-  MSGPACK_DEFINE(launch, workers, coordinators, vouches, hindsight)
+  MSGPACK_DEFINE(launch, sources, coordinators, vouches, hindsight)
+
+  void add(const wire::Statement& statement);
+  void add(const Turnout& other);
 };
 
+void merge(Presences& into, SourceId id, const Presence& presence);
+
 // Adds one if there is none.
-inline Turnout& turnout_of(std::vector<Turnout>& all, const wire::Launch& launch) {
-  const auto known = std::ranges::find(all, launch, &Turnout::launch);
-  return known != all.end() ? *known : all.emplace_back(Turnout{launch});
-}
+Turnout& turnout_of(std::vector<Turnout>& all, const wire::Launch& launch);
 
 }  // namespace holdup::cluster

@@ -42,7 +42,14 @@ std::string notice_for(const cluster::SourceTable& table, wire::SourceId id) {
   const wire::Launch& present = table.current().launch;
   for (const cluster::Run& run : table.runs) {
     const auto source = run.sources.find(id);
-    if (source == run.sources.end() || !source->second.set_aside) continue;
+    if (source == run.sources.end()) continue;
+    if (run.untracked) {
+      return fmt::format(
+          "the job is over its limit of {} processes that are vouched for or were lately dismissed, so its reports are "
+          "partial",
+          kMaxWorkers);
+    }
+    if (!source->second.set_aside) continue;
     if (run.launch.run != present.run && run.began < table.current().began) return "a later run of this job has begun";
     if (run.launch.workers == present.workers) {
       return "another launch of this job is running these workers: stop one, or give them different names";

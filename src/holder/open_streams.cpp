@@ -9,6 +9,8 @@ namespace {
 constexpr WindowId kStreamNewsWindows = 3;
 // Those that may open while a window waits out its grace.
 constexpr WindowId kHindsightWindows = cluster::kGrace / kWindowLength + 1;
+// Every poll carries them, so no further window is looked at once there are so many.
+constexpr std::size_t kHindsightVouches = kMaxWorkers / 4;
 
 }  // namespace
 
@@ -20,14 +22,7 @@ void Filed::add(WindowId window, const Blob& envelope, const wire::Statement& st
   if (statement.kind == wire::Statement::Kind::goodbye && std::ranges::all_of(statement.lives, has_ended)) {
     finished.insert(statement.source);
   }
-  if (statement.launch.is_elastic()) {
-    cluster::Turnout& turnout = cluster::turnout_of(elastic, statement.launch);
-    for (const wire::Life& life : statement.lives) turnout.workers[statement.source].insert(life.worker);
-    first_windows[statement.source] = statement.first_window;
-    if (statement.coordinated) turnout.coordinators.insert(statement.source);
-    turnout.vouches.insert(turnout.vouches.end(), statement.vouches.begin(), statement.vouches.end());
-    return;
-  }
+  if (statement.launch.is_elastic()) return cluster::turnout_of(elastic, statement.launch).add(statement);
   const auto known = std::ranges::find(steady, statement.launch, [](const auto& each) { return each.first; });
   cluster::BitSet& workers =
       (known != steady.end() ? *known : steady.emplace_back(statement.launch, cluster::BitSet())).second;
@@ -74,23 +69,21 @@ std::vector<cluster::Turnout> OpenStream::turnouts(WindowId window) const {
     return std::max(vouch.began, vouch.until) >= close;
   };
   for (auto each = windows.upper_bound(window); each != windows.upper_bound(window + kHindsightWindows); ++each) {
-    const Filed& filed = each->second.filed;
-    for (const cluster::Turnout& later : filed.elastic) {
+    for (const cluster::Turnout& later : each->second.filed.elastic) {
       cluster::Hindsight& hindsight = cluster::turnout_of(all, later.launch).hindsight;
+      if (hindsight.vouches.size() >= kHindsightVouches) continue;
       std::ranges::copy_if(later.vouches, std::back_inserter(hindsight.vouches), is_later);
-      // A newcomer answers for the window's vouch only once its coordinator shows that the block has not changed hands.
+      // A newcomer answers for the window's vouch only once its coordinator has told who has had the block since.
       std::map<WorkerId, wire::Vouch> blocks;
       for (const wire::Vouch& vouch : later.vouches) {
-        if (wire::Vouch& latest = blocks[vouch.first]; vouch.began >= latest.began) latest = vouch;
+        if (vouch.began < window_start(window + 1)) blocks[vouch.first] = vouch;
       }
-      const auto has_old_vouch = [&](WorkerId worker) {
-        const auto block = wire::find_block(blocks, worker);
-        return block != blocks.end() && block->second.began < window_start(window + 1);
+      const auto has_old_vouch = [&](const auto& opened) {
+        return wire::find_block(blocks, opened.first) != blocks.end();
       };
-      for (const auto& [source, workers] : later.workers) {
-        if (filed.first_windows.at(source) > window) {
-          std::ranges::copy_if(workers, std::inserter(hindsight.newcomers, hindsight.newcomers.end()), has_old_vouch);
-        }
+      for (const auto& [id, presence] : later.sources) {
+        if (presence.first_window > window && std::ranges::any_of(presence.opened, has_old_vouch))
+          cluster::merge(hindsight.newcomers, id, presence);
       }
     }
   }

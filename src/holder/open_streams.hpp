@@ -26,8 +26,7 @@ struct Filed {
   std::set<wire::SourceId> greeted, closed, finished;
   std::vector<std::pair<wire::Launch, cluster::BitSet>> steady;
   std::vector<cluster::Turnout> elastic;
-  std::map<wire::SourceId, WindowId> first_windows;  // of those launches' sources
-  std::map<wire::SourceId, std::size_t> lives;       // the most that each of those has been admitted with
+  std::map<wire::SourceId, std::size_t> lives;  // the most that each source of those has been admitted with
   std::size_t admitted_bytes = 0, admitted_lives = 0;
   Nanos arrival_at = 0;
 

@@ -63,7 +63,8 @@ struct Locate {
   WindowId from = 0;
   std::string job;                // may be empty
   std::vector<SourceId> sources;  // the caller's, which so show that they are alive
-  MSGPACK_DEFINE(from, job, sources)
+  Whereabouts whereabouts;
+  MSGPACK_DEFINE(from, job, sources, whereabouts)
 
   struct Reply {
     Nanos time = 0;  // cluster time as the reply was made; 0 until this peer knows it
@@ -74,7 +75,9 @@ struct Locate {
     // The job's, if it is known. A source whose holders are lost has no reply to a Put to learn this from.
     StreamId stream = 0;
     SliceId open_from = 0;  // earlier slices are sealed
-    MSGPACK_DEFINE(time, uncertainty, spans, stream, open_from)
+    // Sources of the job on the caller's machine, with their process ids. The caller states which have exited.
+    std::map<SourceId, std::int32_t> suspects;
+    MSGPACK_DEFINE(time, uncertainty, spans, stream, open_from, suspects)
   };
 };
 

@@ -17,6 +17,8 @@
 // slice of a window. source_protocol.hpp says how it gets there.
 #pragma once
 
+#include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -24,10 +26,18 @@
 #include "base/pack.hpp"
 #include "base/units.hpp"
 #include "wire/vouch.hpp"
+#include "wire/whereabouts.hpp"
 
 namespace holdup::wire {
 
 using SourceId = std::uint64_t;  // random, and not 0
+
+// How far apart two sources' readings of cluster time may be.
+inline constexpr Nanos kClockError = 5 * kMillisecond;
+
+// By when each of these sources' processes had exited, as another on their machine has seen.
+using Deaths = std::map<SourceId, Nanos>;
+inline constexpr std::size_t kMaxStatedDeaths = 16;
 
 // What the sources of one launch of a job all say of it.
 struct Launch {
@@ -119,20 +129,22 @@ struct Statement {
   // The source was its elastic launch's coordinator throughout the window: every other process that had work in it is
   // among the `vouches`. Only a watermark says this.
   bool coordinated = false;
-  // Empty in a hello. They are as the statement was made, so their times may be after its window. Of two with the same
-  // block, the later comes last.
+  // Empty in a hello. They are as the statement was made, so their times may be after its window.
   std::vector<Vouch> vouches;
   std::string version;  // the job's label for its code ($HOLDUP_VERSION), or empty
   // In a hello, the oldest window whose watermark the source may yet deliver. It has outlived the earlier ones, so it
   // does not expire in them.
   WindowId resumes_with = 0;
+  std::optional<Untracked> untracked;  // the vouches that are not among `vouches`, though they should be
+  Whereabouts whereabouts;
+  Deaths deaths;  // empty in a hello. Their times may be after the window
 
   // Whether, filed under that window, it names all that the source recorded there.
   bool closes(WindowId filed) const { return kind == Kind::goodbye || (kind == Kind::watermark && window == filed); }
 
   bool operator==(const Statement&) const = default;
   MSGPACK_DEFINE(kind, source, launch, began, process, window, unacknowledged_from, deadline, lives, segments,
-                 provisional, first_window, coordinated, vouches, version, resumes_with)
+                 provisional, first_window, coordinated, vouches, version, resumes_with, untracked, whereabouts, deaths)
 };
 
 }  // namespace holdup::wire

@@ -1,6 +1,8 @@
 // What the coordinator of an elastic job, such as a driver or a scheduler, states about each of the other processes.
 #pragma once
 
+#include <algorithm>
+
 #include "base/pack.hpp"
 #include "base/units.hpp"
 
@@ -21,12 +23,27 @@ struct Vouch {
   std::uint32_t count = 0;
   Nanos began = 0;  // in cluster time
   Dismissal dismissal = Dismissal::none;
-  Nanos until = 0;  // when it was dismissed
+  Nanos until = 0;           // when it was dismissed
+  std::uint32_t serial = 0;  // among its coordinator's. With `first` and `began`, it identifies the vouch
+  bool released = false;     // it was dismissed only because its coordinator closed the job
 
   bool covers(WorkerId worker) const { return worker - first < count; }
   bool is_dismissed() const { return dismissal != Dismissal::none; }
+  bool was_stopped() const { return dismissal == Dismissal::stopped; }
   bool operator==(const Vouch&) const = default;
-  MSGPACK_DEFINE(first, count, began, dismissal, until)
+  MSGPACK_DEFINE(first, count, began, dismissal, until, serial, released)
+};
+
+// Stands for vouches that were too many to keep. The windows from `from` to `until` list this worker of one of them.
+struct Untracked {
+  WorkerId worker = 0;
+  Nanos from = 0, until = 0;
+
+  Untracked with(const Untracked& other) const {
+    return {worker, std::min(from, other.from), std::max(until, other.until)};
+  }
+  bool operator==(const Untracked&) const = default;
+  MSGPACK_DEFINE(worker, from, until)
 };
 
 // In a map from `first` to blocks that do not overlap, one that has any of these numbers, or else the map's end.

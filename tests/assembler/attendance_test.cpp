@@ -35,10 +35,18 @@ class Attend : public testing::Test {
         const auto loss = losses.find({source.id, next});
         source.deliver(fenced, loss == losses.end() ? Arrival::all : loss->second, from);
       }
+      tell_of_deaths(fenced);
       if (tampers.contains(next)) tampers.at(next)(fenced);
       table = results.emplace_back(take_attendance(table, fenced)).table;
     }
     return results[window];
+  }
+  // All the sources share a machine.
+  void tell_of_deaths(FencedWindow& fenced) const {
+    for (const ScriptedSource& source : sources) {
+      if (window_at(time_at(source.killed)) <= fenced.window && !fenced.statements.empty())
+        fenced.statements.back().deaths[source.id] = time_at(source.killed);
+    }
   }
   bool is_complete(int window) {
     return at(window).reported && at(window).spec.silent.empty() && at(window).spec.refused.empty();
@@ -82,6 +90,20 @@ TEST_F(Attend, AnElasticWindowSetsAsideTheWorkersThatAreOverTheLimit) {
   }
   add({}, {{70'000, 0}});
   EXPECT_THAT(at(0).spec.refused_events, ElementsAre(std::pair(70'000, kSlicesPerWindow * kEventsInASegment)));
+}
+
+TEST_F(Attend, VouchesThatComeAndGoByTheThousandLeaveTheTableSmallAndTheReportsPartial) {
+  add({}, {{0, 0}});
+  for (int window = 0; window < 12; ++window) {
+    tampers[window] = [window](FencedWindow& fenced) {
+      const Nanos now = window_start(fenced.window);
+      for (WorkerId task = 1; task <= 12'000; ++task)
+        fenced.statements.back().vouches.push_back({window * 12'000 + task, 1, now, wire::Dismissal::lost, now + task});
+    };
+  }
+  EXPECT_LT(pack(at(11).table).size(), 2 * kMiB);
+  EXPECT_FALSE(is_complete(30));
+  EXPECT_TRUE(is_complete(80));
 }
 
 TEST_F(Attend, ASteadyJobDoesNotChangeItsTable) {
@@ -233,6 +255,16 @@ TEST_F(Attend, ADeadSourceExpiresOnceItsWorkersHaveMoved) {
   EXPECT_THAT(at(3).spec.expired, ElementsAre(1));
   EXPECT_TRUE(is_complete(4));
   EXPECT_EQ(at(4).spec.generation, 1);
+}
+
+TEST_F(Attend, OneThatMayBeAliveIsOwedForItsWholeLeaseThoughItsSuccessorHasFinished) {
+  lose(add(kPair, {{0}, {1}}), 1, 100);
+  add(kPair, {{0, 36, 55}, {1, 36, 55}}, 55);
+  EXPECT_THAT(at(4).spec.silent, IsEmpty());
+  EXPECT_THAT(at(30).spec.replaced, ElementsAre(0, 1));
+  EXPECT_TRUE(at(30).reported && !at(30).over);
+  EXPECT_THAT(at(kLeaseWindows).spec.expired, ElementsAre(0, 1));
+  EXPECT_TRUE(at(kLeaseWindows).over);
 }
 
 TEST_F(Attend, OfTwoSourcesWithOneWorkerTheOlderIsAnalysed) {

@@ -86,5 +86,26 @@ TEST(LegacyJobs, KeepEveryWindowThatMayHoldSegments) {
   EXPECT_FALSE(cluster::read_legacy_job(pack(read(0))));
 }
 
+// The earlier release's sources state nothing, so its unsealed windows hold only segments.
+TEST(LegacyJobs, ListOnlyTheWorkersWhoseSegmentsHoldNoLastEnd) {
+  const auto silent_after = [](const std::vector<ScriptedLife>& lives) {
+    const ScriptedSource source{.launch = {"run", 2}, .lives = lives, .killed = 29};
+    const auto job =
+        cluster::read_legacy_job(pack(std::tuple(3, 77, "run", 2, 0, 900, kFirstWindow, kFirstWindow - 1)));
+    Attendance result{.table = job ? job->second : cluster::SourceTable{}};
+    for (int window = 0; window <= 3; ++window) {
+      FencedWindow fenced = empty_window(window);
+      source.deliver(fenced, Arrival::segments, window);
+      result = take_attendance(result.table, fenced);
+    }
+    EXPECT_EQ(result.over, result.spec.silent.empty());
+    return result.spec.silent;
+  };
+  EXPECT_THAT(silent_after({{0, 0, 5}, {1, 0, 20}}), testing::IsEmpty());
+  EXPECT_THAT(silent_after({{0, 0, 5}, {1, 0}}), testing::ElementsAre(1));
+  EXPECT_THAT(silent_after({{0, 0, 5}, {1, 0, 5}, {0, 15}}), testing::ElementsAre(0));
+  EXPECT_THAT(silent_after({{0, 0, 28}, {1, 0, 5}, {0, 28}}), testing::ElementsAre(0));
+}
+
 }  // namespace
 }  // namespace holdup::assembler

@@ -111,7 +111,8 @@ struct ElasticSource : testing::Test {
   }
 
   Vouches vouches;
-  Source source{{.source = 1}, kFirst, vouches};
+  wire::Deaths deaths;
+  Source source{{.source = 1}, kFirst, vouches, deaths};
 };
 
 TEST_F(ElasticSource, RepeatsFailuresAndDismissalsUntilTheyAreAcknowledged) {

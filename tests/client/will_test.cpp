@@ -14,7 +14,8 @@ struct Wills : testing::Test {
   Wills() {
     Vouches vouches;
     vouches.vouch(100, 10, window_start(kMadeIn));
-    Source source({.source = 1}, kMadeIn, vouches);
+    wire::Deaths deaths;
+    Source source({.source = 1}, kMadeIn, vouches, deaths);
     source.open({0, 1}, window_start(kMadeIn));
     will.speak_for(source, window_start(kMadeIn) + 900 * kMillisecond);
     will.goodbye.lives.push_back({1, wire::LifeState::ended, 1, 2});

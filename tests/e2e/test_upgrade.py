@@ -11,6 +11,7 @@ from test_failures import acknowledged, assert_whole_chain, reports_holding, sta
 
 BUILD_PREVIOUS = ROOT / "scripts/build-previous"
 RELEASES = subprocess.check_output([BUILD_PREVIOUS], text=True).split()
+KNEW_NO_PROCESSES = ("12ef6d5", "5e0184b", "5d27c27")
 SMALL_JOB = ("--virtual", "--workers=6", "--rate=1000", "--json")
 
 
@@ -112,8 +113,14 @@ def test_what_a_release_stored_outlives_a_crash_an_upgrade_and_a_lost_disk(relea
             return [report for report in first.reports("live") if len(report["workers"]) == 4]
 
         wait_for(lambda: sum(int(report["events"]) for report in relaunched()) == events, "the relaunch's reports")
-        assert_whole_chain(relaunched()[2:])  # the old run, which never ended, is listed as the new one takes over
         reports = first.reports("live")
+        # The old run could not say goodbye, and may be running on. Nothing else is missing once it has been replaced.
+        owed = 0 if release in KNEW_NO_PROCESSES else 8
+        old_run = [{"worker": worker, "reason": "refused", "replaced": True} for worker in range(owed)]
+        expiry = min((report["window"] for report in reports if "expired" in report), default=reports[-1]["window"])
+        for window, report in enumerate(relaunched()[2:], relaunched()[2]["window"]):
+            assert (report["window"], report["missing"]) == (window, old_run if window <= expiry else [])
+            assert "given_up" not in report
         assert all(later["previous"] == earlier["digest"] for earlier, later in zip(reports, reports[1:]))
         assert not any(report["complete"] and report["events"] == 0 for report in reports[len(published) :])
 

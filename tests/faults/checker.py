@@ -17,6 +17,7 @@ from history import History, Json, Source, of_kind
 GRACE_S = 6
 AWAITED_S = 9  # the limit for a report that waits out the grace, as a worker did not run throughout
 REACH_BACK_S = 300  # after a longer outage, older windows get no report
+EXPIRY_WINDOWS = 60  # of a silent process
 TOLD_WITHIN_WINDOWS = 10  # of a window that missed a process which is never counted or listed
 SLICES_PER_WINDOW = 10
 SLEW_S = 0.05  # how far the library may move its clock in a window
@@ -200,11 +201,21 @@ class JobCheck:
             if not linked or after["generation"] < before["generation"]:
                 yield Violation("chain", f"window {after['window']} does not follow window {before['window']}")
             # A job whose sources have all expired has no reports until one returns, and that says what it missed.
-            told_from = after.get("missed_from", after["window"]) if before.get("expired") else after["window"]
+            expired = before.get("expired") and not self.is_anyone_owed_after(before["window"])
+            told_from = after.get("missed_from", after["window"]) if expired else after["window"]
             gap = range(before["window"] + 1, told_from)
             yield from self.not_skipped((self.owed_windows if begins else active).intersection(gap), after["window"])
         for first in self.windows[:1]:
             yield from self.not_skipped({window for window in self.owed_windows if window < first}, first)
+
+    def is_anyone_owed_after(self, window: int) -> bool:
+        """Whether a process runs on that was heard too lately to expire. Its having been replaced is no excuse."""
+        return any(
+            window - EXPIRY_WINDOWS < record["window"] <= window
+            for source in self.sources
+            if source.until >= window + 2
+            for record in of_kind(source.records, "acknowledged")
+        )
 
     @cached_property
     def owed_windows(self) -> set[int]:

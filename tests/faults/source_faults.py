@@ -92,6 +92,17 @@ def worker_number_shared(bed: Bed) -> None:
 
 
 @scenario(SAFE)
+def replaced_process_runs_on(bed: Bed) -> None:
+    """A paced process is paused and replaced. When it wakes, it records the seconds that it slept through."""
+    old = bed.recorder.sources[1]
+    old.send_signal(signal.SIGSTOP)
+    bed.recorder.start_source(WORKERS, PACED, paced_from_s=int(time.time()) + 1)
+    bed.go_on(12)
+    old.send_signal(signal.SIGCONT)
+    bed.go_on(3)
+
+
+@scenario(SAFE)
 def job_launched_twice(bed: Bed) -> None:
     """With no run to tell them apart. The first launch's live process crashes, and the second's takes its place."""
     early_in_a_second()

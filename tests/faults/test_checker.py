@@ -130,7 +130,7 @@ def omit(history: History, window: int) -> None:
 
 
 def begin_generation(history: History, first: int) -> None:
-    for window in range(first, WINDOWS.stop):
+    for window in range(first, WINDOWS.start + len(history.reports)):
         history.reports[str(window)]["generation"] += 1
     history.reports[str(first)]["previous"] = ""
 
@@ -234,15 +234,21 @@ def replace_crashed(history: History, listed_until: int) -> None:
         recount(history, window, EVENTS, listed=True)
 
 
-def expire(history: History, announced: bool, missed_from: int) -> None:
-    """Both processes are cut off, and window 102 has no report."""
+def expire(history: History, silent_windows: int, announced: bool, told: bool) -> None:
+    """Both processes are cut off after window 101 and listed in so many reports. The next window has none."""
+    skipped = 102 + silent_windows
+    lost = EVENTS * (silent_windows + 1)
     for each in history.sources:
-        each.records[:] = [r for r in each.records if r["kind"] != "acknowledged" or r["window"] != 102]
-        each.records[-1].update(acknowledged=each.records[-1]["acknowledged"] - EVENTS, refused=EVENTS)
-    omit(history, 102)
-    begin_generation(history, 103)
-    history.reports["101"]["expired"] = [0, 1] * announced
-    history.reports["103"].update(missed=[0, 1], missed_from=missed_from)
+        each.records[:] = [r for r in each.records if r["kind"] != "acknowledged" or not 102 <= r["window"] <= skipped]
+        each.records[-1].update(acknowledged=each.records[-1]["acknowledged"] - lost, refused=lost)
+    for window in range(102, skipped):
+        missing = [dict(worker=worker, reason="silent") for worker in range(2)]
+        rows = [dict(worker=worker, events=0) for worker in range(2)]
+        history.reports[str(window)].update(complete=False, missing=missing, events=0, workers=rows)
+    omit(history, skipped)
+    begin_generation(history, skipped + 1)
+    history.reports[str(skipped - 1)]["expired"] = [0, 1] * announced
+    history.reports[str(skipped + 1)].update(missed=[0, 1], missed_from=102 if told else skipped + 1)
 
 
 def start_late(history: History, listed: bool) -> None:
@@ -277,8 +283,6 @@ DOCTORED: dict[str, tuple[str, list[Doctor]]] = {
     "generation falls": ("chain", [lambda h: h.reports["103"].update(generation=0)]),
     "window skipped": ("skipped", [lambda h: omit(h, 102), lambda h: h.reports["103"].update(previous="d101")]),
     "window skipped between generations": ("skipped", [lambda h: omit(h, 102), lambda h: begin_generation(h, 103)]),
-    "skipped with no expiry": ("skipped", [lambda h: expire(h, announced=False, missed_from=102)]),
-    "skipped after an expiry, and not told": ("skipped", [lambda h: expire(h, announced=True, missed_from=103)]),
     "first windows skipped": ("skipped", [lambda h: omit(h, 100), lambda h: omit(h, 101), lambda h: omit(h, 102)]),
     "finished and listed": (
         "wrongly-listed",
@@ -367,7 +371,6 @@ ALLOWED: dict[str, tuple[Expect, list[Doctor]]] = {
         Expect(),
         [lambda h: restart(h, 102, run="new"), lambda h: recount(h, 102, 0, listed=True)],
     ),
-    "skipped after an expiry, and told": (Expect(), [lambda h: expire(h, announced=True, missed_from=102)]),
     "a twin is listed": (STRICT, [lambda h: twin(h, "", listed=True)]),
     "a second launch is listed": (STRICT, [lambda h: twin(h, "new", listed=True)]),
     "listed until its last process is given up": (STRICT, [lambda h: replace_crashed(h, 102)]),
@@ -412,6 +415,16 @@ def test_a_broken_promise_is_found(name: str, offset_s: float) -> None:
 def test_the_limits_on_delay_are_sharp(steps: list[Doctor], limit_s: float) -> None:
     assert "late" in broken_rules(STRICT, [*steps, lambda h: delay(h, 105, limit_s + 0.1)])
     assert "late" not in broken_rules(STRICT, [*steps, lambda h: delay(h, 105, limit_s - 0.1)])
+
+
+@pytest.mark.parametrize(
+    "silent_windows, announced, told, allowed",
+    [(60, True, True, True), (59, True, True, False), (60, False, True, False), (60, True, False, False)],
+)
+def test_only_a_full_expiry_excuses_a_gap(silent_windows: int, announced: bool, told: bool, allowed: bool) -> None:
+    history = honest(range(100, 166))
+    expire(history, silent_windows, announced, told)
+    assert {violation.rule for violation in check(history, Expect())[0]} == (set() if allowed else {"skipped"})
 
 
 @pytest.mark.parametrize("name", ALLOWED)

@@ -194,6 +194,14 @@ TEST_F(Coordinated, AProcessThatIsDismissedMayStillFinish) {
   EXPECT_EQ(amiss_through(6), "");
 }
 
+TEST_F(Coordinated, AMinuteLaterItHasTheWholeGraceAgain) {
+  at(1.5);
+  driver.dismiss(10, Dismissal::stopped);
+  at(63.5);
+  executor.lateness = seconds(4);
+  EXPECT_EQ(amiss_through(66), "");
+}
+
 TEST_F(Coordinated, AFailedWorkerIsWrittenOffWithItsProcess) {
   at(1.5);
   executor.abandon(11);
@@ -256,7 +264,7 @@ TEST_F(Coordinated, ASuccessorDoesNotHideWhatTheLastCoordinatorVouchedFor) {
   EXPECT_LT(sealed_after(70), 0.5);
 }
 
-TEST_F(Coordinated, ARelaunchSaysThatItWritesOffWhatTheLastRunVouchedFor) {
+TEST_F(Coordinated, NorDoesANewRun) {
   at(0.5);
   driver.vouch(20);
   at(2.55);
@@ -264,10 +272,10 @@ TEST_F(Coordinated, ARelaunchSaysThatItWritesOffWhatTheLastRunVouchedFor) {
   kill(executor);
   at(3.5);
   launch({"2", 0}, {0, 10, 11});
-  EXPECT_THAT(amiss_through(6), testing::HasSubstr("20 expired"));
+  EXPECT_THAT(amiss_through(64), testing::EndsWith("-60: 20 replaced; 61: 20 replaced, 20 expired"));
 }
 
-TEST_F(Coordinated, ABlockThatIsReusedAtOnceMakesWindowsWait) {
+TEST_F(Coordinated, AWindowWaitsForABlocksNextUser) {
   at(1.3);
   executor.finish();
   driver.dismiss(10, Dismissal::stopped);
@@ -302,7 +310,7 @@ TEST_F(Coordinated, ABlockIsNotListedBeforeItWasVouchedForThoughALateWatermarkTe
   launch(run, {20});
   at(2.8);
   reconnect(driver);
-  EXPECT_EQ(amiss_through(4), "2: 20 silent");
+  EXPECT_EQ(amiss_through(4), "2: 20 silent, 20 expired");
 }
 
 TEST_F(Coordinated, TheGoodbyeOfABlocksLastUserDoesNotAnswerForItsNext) {
@@ -315,6 +323,141 @@ TEST_F(Coordinated, TheGoodbyeOfABlocksLastUserDoesNotAnswerForItsNext) {
   successor.coordinate();
   cut_off(launch(run, {12}));
   EXPECT_EQ(amiss_through(4), "1-4: 10 silent");
+}
+
+TEST_F(Coordinated, NorForOneThatGetsAPartOfTheBlock) {
+  at(1.3);
+  driver.dismiss(10, Dismissal::stopped);
+  driver.vouch(11, 4);
+  executor.finish();
+  cut_off(launch(run, {11}));
+  EXPECT_EQ(amiss_through(4), "1-4: 11 silent");
+}
+
+TEST_F(Coordinated, NorDoesAUserThatRunsOnAfterItsDismissal) {
+  at(1.3);
+  driver.dismiss(10, Dismissal::stopped);
+  at(70.3);
+  driver.vouch(10, 10);
+  cut_off(launch(run, {12}));
+  executor.open(13);
+  EXPECT_FALSE(report(70).complete || report(71).complete || report(75).complete);
+}
+
+TEST_F(Coordinated, AReplacementMayStartBeforeItsPredecessorIsDismissed) {
+  at(1.3);
+  executor.finish();
+  at(1.6);
+  launch(run, {10});
+  at(3.5);
+  driver.dismiss(10, Dismissal::stopped);
+  driver.vouch(10, 10);
+  EXPECT_EQ(amiss_through(8), "");
+  EXPECT_LT(longest_wait(0, 8), 0.5);
+}
+
+TEST_F(Coordinated, ADismissalOutlastsTheReuseOfItsBlock) {
+  at(1.3);
+  driver.dismiss(10, Dismissal::stopped);
+  kill(executor);
+  driver.vouch(10, 10);
+  launch(run, {12});
+  EXPECT_EQ(amiss_through(4), "1: 10 silent, 11 silent, 10 expired, 11 expired");
+  EXPECT_THAT(report(1).terminated, testing::ElementsAre(10, 11));
+}
+
+TEST_F(Coordinated, ABlockMayEncloseOneThatWasDismissed) {
+  at(1.3);
+  executor.finish();
+  driver.dismiss(10, Dismissal::stopped);
+  at(3.3);
+  driver.vouch(5, 30);
+  Source& wider = launch(run, {25, 12});
+  at(5.5);
+  kill(wider);
+  EXPECT_EQ(amiss_through(8), "5-8: 12 silent, 25 silent");
+  EXPECT_THAT(report(6).terminated, testing::IsEmpty());
+}
+
+TEST_F(Coordinated, TwoUsersOfABlockMayLeaveInOneWindow) {
+  at(1.05);
+  executor.finish();
+  at(1.2);
+  driver.dismiss(10, Dismissal::stopped);
+  for (int turn = 0; turn < 3; ++turn) {
+    driver.dismiss(10, Dismissal::stopped);
+    driver.vouch(10, 10);
+    launch(run, {10}).finish();
+    at(1.4 + 0.2 * turn);
+  }
+  EXPECT_EQ(amiss_through(4), "");
+}
+
+TEST_F(Coordinated, AProcessMayFinishJustBeforeItsVouch) {
+  at(1.2);
+  launch(run, {20}).finish();
+  at(1.6);
+  driver.vouch(20, 10);
+  EXPECT_EQ(amiss_through(4), "");
+}
+
+TEST_F(Coordinated, ABlocksDismissalDoesNotCoverAProcessThatStartsThereLater) {
+  at(1.3);
+  executor.finish();
+  driver.dismiss(10, Dismissal::stopped);
+  at(3.3);
+  Source& next = launch(run, {12});
+  at(4.5);
+  cut_off(next);
+  EXPECT_EQ(amiss_through(8), "4-8: 12 silent");
+}
+
+TEST_F(Coordinated, ANewCoordinatorsVouchPassesToAProcessThatStartsAfterIt) {
+  at(1.3);
+  driver.finish();
+  at(2.3);
+  Source& successor = launch(run, {0});
+  successor.vouch(10, 10);
+  successor.coordinate();
+  at(3.3);
+  launch(run, {12});
+  at(4.5);
+  kill(executor);
+  EXPECT_EQ(amiss_through(7), "4: 10 silent, 11 silent, 10 expired, 11 expired");
+}
+
+TEST_F(Coordinated, AProcessMayFinishUnderANewCoordinator) {
+  at(1.5);
+  kill(driver);
+  Source& successor = launch(run, {0});
+  successor.vouch(10, 10);
+  successor.coordinate();
+  at(9.5);
+  executor.finish();
+  for (int window = 9; window <= 20; ++window) EXPECT_FALSE(report(window).lists(10)) << window;
+}
+
+TEST_F(Coordinated, OrWhileItsCoordinatorIsCutOff) {
+  at(1.5);
+  cut_off(driver);
+  at(2.5);
+  driver.vouch(20, 10);
+  launch(run, {20}).finish();
+  at(15.5);
+  reconnect(driver);
+  for (int window = 1; window <= 18; ++window) EXPECT_FALSE(report(window).lists(20)) << window;
+}
+
+TEST_F(Coordinated, TwoCoordinatorsMayVouchForOneProcess) {
+  at(1.5);
+  Source& second = launch(run, {1});
+  second.vouch(10, 10);
+  second.coordinate();
+  at(4.5);
+  driver.dismiss(10, Dismissal::stopped);
+  at(6.5);
+  cut_off(executor);
+  EXPECT_EQ(amiss_through(9), "6-9: 10 silent, 11 silent");
 }
 
 TEST_F(Coordinated, TheTableForgetsThoseThatHaveLeft) {

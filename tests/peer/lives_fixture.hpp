@@ -35,7 +35,8 @@ class Lives : public testing::Test {
   // Starts a process that runs these workers, and holds all that it has to say back for `late` seconds.
   Source& launch(const wire::Launch& launch, const Workers& workers, double late = 0, const std::string& job = "job") {
     const wire::Address address = fmt::format("process{}", sources_.size());
-    const client::Courier::Options options{job, launch.run, launch.workers, {"a", "b", "c"}, buffer_bytes};
+    client::Courier::Options options{job, launch.run, launch.workers, {"a", "b", "c"}, buffer_bytes};
+    options.whereabouts.machine = machine;
     auto source = std::make_unique<Source>(stage, oracle.history(job), address, options, workers, seconds(late));
     return *(sources_[address] = std::move(source));
   }
@@ -113,6 +114,7 @@ class Lives : public testing::Test {
   std::map<wire::Address, sim::Machine> peers;
   const WindowId first = window_at(world.now()) + 4;
   std::size_t buffer_bytes = 64 * kMiB;  // of the processes that are launched from now on
+  std::uint64_t machine = 1;             // likewise
 
  private:
   double since_close(int window, Nanos time) const {

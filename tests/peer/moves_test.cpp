@@ -105,7 +105,7 @@ TEST_F(Moves, TheEndOfASuccessorWhoseEventsCameTooLateEndsTheSilence) {
   successor.finish();
   at(12.5);
   reconnect(successor);
-  EXPECT_EQ(amiss_through(10), "1-5: 1 silent; 6: 1 silent, 1 expired, 1 missed from 5");
+  EXPECT_EQ(amiss_through(10), "1-5: 1 silent; 6: 1 silent, 1 missed from 5; 7: 1 replaced; 8: 1 replaced, 1 expired");
 }
 
 TEST_F(Moves, TheEndOfASuccessorWhoseEventsWereDroppedEndsTheSilence) {

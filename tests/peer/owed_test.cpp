@@ -83,5 +83,44 @@ TEST_F(Owing, OtherJobsThatAreSilentOrStartingDoNotShortenAnExpiry) {
   EXPECT_EQ(amiss_through(20), "1-20: 0 silent");
 }
 
+TEST_F(Owing, AReplacedProcessIsListedUntilItExpiresAndIsNotWaitedFor) {
+  const wire::Launch run{"1", 2};
+  launch(run, {0});
+  Source& old = launch(run, {1});
+  at(1.5);
+  cut_off(old);
+  at(3.5);
+  launch(run, {1});
+  EXPECT_EQ(amiss_through(63), "1-3: 1 silent; 4-60: 1 replaced; 61: 1 replaced, 1 expired");
+  EXPECT_LT(sealed_after(12), 0.5);
+  EXPECT_THAT(report(12).published.report(), testing::Not(testing::HasSubstr("silent_worker")));
+}
+
+TEST_F(Owing, OneThatHasDiedIsListedOnlyUntilAProcessOnItsMachineSeesThat) {
+  const wire::Launch run{"", 0};
+  Source& old = launch(run, {1});
+  at(9.5);
+  kill(old);
+  machine = 2;
+  launch(run, {1});
+  at(20.5);
+  machine = 1;
+  launch(run, {2});
+  EXPECT_EQ(amiss_through(22), "9: 1 silent; 10-19: 1 replaced; 20: 1 replaced, 1 expired");
+}
+
+TEST_F(Owing, ARunThatWasReplacedIsListedUntilItSaysGoodbye) {
+  Source& old = launch({"1", 2}, {0, 1});
+  at(1.5);
+  cut_off(old);
+  at(3);
+  launch({"2", 1}, {0});
+  at(20.5);
+  old.finish();
+  reconnect(old);
+  EXPECT_THAT(amiss_through(19), testing::EndsWith("; 4-19: 0 replaced, 1 replaced"));
+  EXPECT_TRUE(report(22).complete);
+}
+
 }  // namespace
 }  // namespace holdup::peer

@@ -67,7 +67,7 @@ TEST_F(Waiting, ANewRunLetsTheOldOneDeliverWhatAnOutageKeptBack) {
 
 TEST_F(Waiting, ButTakesOverInItsFirstWindowIfTheOldOneHasDied) {
   begin_a_run_in_an_outage([&] { kill(old); });
-  EXPECT_EQ(amiss_through(11), "1-7: 0 silent; 8: 0 refused, 0 expired");
+  EXPECT_EQ(amiss_through(11), "1-7: 0 silent; 8: 0 refused; 9: 0 replaced; 10: 0 replaced, 0 expired");
   EXPECT_EQ(report(8).analysed.size(), 10);
 }
 

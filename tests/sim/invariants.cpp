@@ -26,7 +26,10 @@ struct Standing {
   std::optional<WindowId> heard;        // the last window with an acknowledged statement
   std::optional<WindowId> closed;       // the last window with an acknowledged watermark or goodbye
   std::optional<WindowId> expired;      // the last that announced its expiry
+  std::optional<WindowId> out;          // the last in which it expired or was replaced
   std::uint32_t closed_generation = 0;  // that of `closed`
+
+  bool is_replaced() const { return registered && out > heard; }
 };
 
 class Audit {
@@ -71,6 +74,7 @@ class Audit {
         check_shed();
         check_overlaps();
         check_handover();
+        check_replacements();
         check_expiries();
         check_declared();
         check_causes();
@@ -242,8 +246,9 @@ class Audit {
       if (is_whole(id, segment) || lists(worker) || given_up()) continue;
       std::optional<WindowId> admitted;
       for (const Word& word : segment.life->process->words) {
-        if (word.filed > window_ && word.workers.contains(worker) && (!admitted || word.filed < admitted))
-          admitted = word.filed;
+        const bool knows_of_it =
+            word.workers.contains(worker) || (word.kind != WordKind::hello && word.from >= window_);
+        if (word.filed > window_ && knows_of_it && (!admitted || word.filed < admitted)) admitted = word.filed;
       }
       const auto due = admitted ? reports_.lower_bound(*admitted) : reports_.end();
       if (due == reports_.end()) continue;
@@ -368,9 +373,10 @@ class Audit {
       const Process& process = *life.process;
       if (process.launch != old->second || life.opened > report_->seal.at) continue;
       const Standing& standing = standing_of(&process);
-      died |= standing.registered && process.stopped < std::min(began, window_start(window_)) - kClockSlack &&
+      died |= standing.registered && !standing.is_replaced() &&
+              process.stopped < std::min(began, window_start(window_)) - kClockSlack &&
               std::ranges::count(process.words, WordKind::goodbye, &Word::kind) == 0;
-      troubled |= life.failed != kNever || standing.expired;
+      troubled |= life.failed != kNever || standing.out;
       for (WindowId window = previous->first; window <= window_; ++window)
         troubled |= !has_delivered(process, window) && !(standing.departed && standing.closed < window);
     }
@@ -378,43 +384,82 @@ class Audit {
     demand(troubled || report_->manifest.spec.handed_over, "promise 3: a handover is called a crash");
   }
 
-  // A source expires only when it is silent, and its workers have moved or a minute has passed.
-  void check_expiries() {
-    for (const wire::SourceId source : report_->manifest.expired_sources) {
-      const auto process =
-          std::ranges::find_if(history_.processes, [&](const Process& each) { return each.sources.contains(source); });
-      demand(process != history_.processes.end(), "promise 3: a source expires that never was");
-      Standing& standing = standings_.at(&*process);
-      demand(standing.heard != window_ && !standing.departed, "promise 3: {} expires, and is not silent",
-             process->address);
-      for (const WorkerId worker : standing.named) {
-        demand(report_->expired.contains(worker), "promise 3: the expiry of worker {} is not announced", worker);
-        const auto took_it = [&](const Life* life) {
-          return life->process != &*process && life->opened < report_->seal.at;
-        };
-        const bool moved =
-            launch() == nullptr || process->launch != *launch() || std::ranges::any_of(lives_of(worker), took_it);
-        demand(moved || is_written_off(worker) || window_ - *standing.heard >= limits_.lease,
-               "promise 3: {} expires early, with worker {}", process->address, worker);
-      }
-      standing.registered = false;
-      standing.named.clear();
-      standing.expired = window_;
+  const Process& silent_process(wire::SourceId source) const {
+    const auto process =
+        std::ranges::find_if(history_.processes, [&](const Process& each) { return each.sources.contains(source); });
+    demand(process != history_.processes.end(), "promise 3: a source is given up that never was");
+    const Standing& standing = standing_of(&*process);
+    demand(standing.heard != window_ && !standing.departed, "promise 3: {} is given up, and is not silent",
+           process->address);
+    return *process;
+  }
+
+  // Whether the launch has lost the job, or another of its processes has run the worker since this one last said so.
+  bool has_moved(const Process& process, WorkerId worker) const {
+    if (launch() == nullptr || process.launch != *launch()) return true;
+    Nanos own = 0;
+    for (const Life* life : lives_of(worker)) {
+      if (life->process == &process) own = std::max(own, stated_until(*life).value_or(0));
+    }
+    return std::ranges::any_of(lives_of(worker), [&](const Life* life) {
+      return life->process != &process && life->process->launch == process.launch &&
+             life->opened < close_of(window_) + kClockSlack &&
+             std::min(life->closed, life->process->stopped) >= own - kClockSlack;
+    });
+  }
+
+  // Being replaced ends the wait for a process, and excuses nothing else.
+  void check_replacements() {
+    for (const wire::SourceId source : report_->manifest.replaced_sources) {
+      const Process& process = silent_process(source);
+      for (const WorkerId worker : standing_of(&process).named)
+        demand(has_moved(process, worker), "promise 3: {} is replaced, and still has {}", process.address, worker);
+      standings_.at(&process).out = window_;
     }
   }
 
-  bool is_written_off(WorkerId worker) const {
+  // A source expires only when it is silent, and it is dismissed, a minute has passed, or it is dead and replaced.
+  void check_expiries() {
+    for (const wire::SourceId source : report_->manifest.expired_sources) {
+      const Process& process = silent_process(source);
+      Standing& standing = standings_.at(&process);
+      for (const WorkerId worker : standing.named) {
+        demand(report_->expired.contains(worker), "promise 3: the expiry of worker {} is not announced", worker);
+        const bool moved = standing.is_replaced() || has_moved(process, worker);
+        const bool is_dead = process.stopped < close_of(window_) + kClockSlack;
+        demand((moved && is_dead) || is_written_off(process, worker, moved ? 0 : kLostIsListedFor) ||
+                   window_ - *standing.heard >= limits_.lease,
+               "promise 3: {} expires early, with worker {}", process.address, worker);
+      }
+      standing.registered = false;
+      standing.named.clear();
+      standing.expired = standing.out = window_;
+    }
+  }
+
+  bool is_written_off(const Process& process, WorkerId worker, Nanos if_lost) const {
     return std::ranges::any_of(history_.vouches, [&](const History::Vouch& vouch) {
-      const Nanos listed_for = vouch.dismissal == wire::Dismissal::lost ? kLostIsListedFor : 0;
-      return vouch.covers(worker) && vouch.is_dismissed() && vouch.until + listed_for < close_of(window_);
+      const Nanos listed_for = vouch.dismissal == wire::Dismissal::lost ? if_lost : 0;
+      if (!vouch.covers(worker) || !vouch.is_dismissed() || vouch.until + listed_for >= close_of(window_)) return false;
+      const Tenancy::Tenant* tenant = tenancy_.tenant_of(vouch, &process);
+      if (tenant == nullptr) return false;
+      // A process may start after its own dismissal, but not after that of one which had answered.
+      const auto had_answered = [&](const Tenancy::Tenant& other) {
+        return other.opened < tenant->opened && tenancy_.is_plainly_meant(other, vouch) &&
+               last_closed(*other.process, reports_, window_at(tenant->opened) - 1) >=
+                   window_at(std::max(vouch.began, other.opened)) &&
+               tenancy_.was_told(vouch, vouch.began, window_at(vouch.began));
+      };
+      return process.began < vouch.until || (tenancy_.may_be_meant(*tenant, vouch, window_) &&
+                                             std::ranges::none_of(tenancy_.tenants_of(vouch), had_answered));
     });
   }
 
   // In an elastic launch, a life that failed is listed until a report announces otherwise, which takes a minute or a
   // dismissal.
   void check_elastic() {
+    check_vouches(history_, tenancy_, reports_, *report_, launch());
     if (launch() != nullptr && launch()->is_elastic()) {
-      check_vouches(history_, reports_, *report_, *launch());
       for (const auto& [worker, lives] : lives_of_) {
         const Life& last = *lives.back();
         const Standing& standing = standing_of(last.process);
@@ -428,7 +473,7 @@ class Audit {
           continue;
         demand(lists(worker) || announced_[worker] >= as_it_failed->first,
                "promise 3: worker {} was cut short, and is not listed", worker);
-        demand(lists(worker) || is_written_off(worker) || standing.expired ||
+        demand(lists(worker) || is_written_off(*last.process, worker, kLostIsListedFor) || standing.out ||
                    window_ - window_at(last.closed) >= limits_.lease,
                "promise 3: worker {} is written off early", worker);
       }
@@ -488,7 +533,7 @@ class Audit {
   // Invariant 4.
   void check_causes() const {
     for (const auto& [worker, reason] : report_->missing) {
-      demand(given_up() || lost_events(worker) || may_be_silent(worker) || may_be_down(worker),
+      demand(given_up() || lost_events(worker) || may_be_silent(worker) || may_be_down(worker) || may_be_owed(worker),
              "promise 3: worker {} is listed as {} for no cause", worker, reason);
     }
   }
@@ -523,32 +568,22 @@ class Audit {
   // Whether the worker is the first of a block that is vouched for, and no process is known to have answered for that.
   bool may_be_owed(WorkerId worker) const {
     return std::ranges::any_of(history_.vouches, [&](const History::Vouch& vouch) {
-      const bool is_shared = std::ranges::count(history_.vouches, worker, &wire::Vouch::first) > 1;
-      const auto answers = [&](const Life& life) {
-        const auto is_goodbye = [&](const Word& word) {
-          return word.kind == WordKind::goodbye && word.from <= window_;
-        };
-        if (is_shared && life.process->began < vouch.began + kClockSlack &&
-            std::ranges::any_of(life.process->words, is_goodbye))
-          return false;
-        const auto is_for_it = [&](const History::Vouch& next) {
-          const bool both_stand = window_at(next.began) == window_ ||
-                                  (next.began < close_of(window_) && next.coordinator != vouch.coordinator &&
-                                   standing_of(vouch.coordinator).closed == window_);
-          return next.first == worker && next.began > vouch.began && both_stand &&
-                 life.process->began + kClockSlack >= next.began;
-        };
-        if (std::ranges::any_of(history_.vouches, is_for_it)) return false;
-        return life.process->launch == vouch.coordinator->launch && vouch.covers(life.key.worker) &&
-               standing_of(life.process).closed == window_;
-      };
-      return vouch.first == worker && vouch.began < close_of(window_) && std::ranges::none_of(history_.lives, answers);
+      if (vouch.first != worker || vouch.began >= close_of(window_)) return false;
+      if (vouch.is_dismissed() && vouch.until + kLostIsListedFor < window_start(window_) &&
+          tenancy_.was_told(vouch, vouch.until, window_ - 1))
+        return false;
+      return std::ranges::none_of(tenancy_.tenants_of(vouch), [&](const Tenancy::Tenant& tenant) {
+        const Standing& standing = standing_of(tenant.process);
+        const bool has_finished = standing.departed && tenancy_.was_told(vouch, vouch.began, *standing.closed);
+        return (standing.closed == window_ || has_finished) && tenant.opened < close_of(window_) &&
+               tenancy_.is_plainly_meant(tenant, vouch);
+      });
     });
   }
 
   // Whether the worker is declared, and may be thought never to have started, or to have failed or expired last.
   bool may_be_down(WorkerId worker) const {
-    if (report_->manifest.spec.is_elastic()) return may_have_failed(worker) || may_be_owed(worker);
+    if (report_->manifest.spec.is_elastic()) return may_have_failed(worker);
     if (worker >= report_->manifest.spec.workers) return false;
     if (launch() == nullptr) return true;
     std::optional<Nanos> good_until, bad_until;
@@ -556,7 +591,7 @@ class Audit {
       if (life->process->launch != *launch() || life->opened >= close_of(window_) + kClockSlack) continue;
       const Standing& standing = standing_of(life->process);
       const bool end_stated = standing.closed && life->closed < close_of(*standing.closed);
-      const bool expired = standing.expired && !end_stated && standing.closed < standing.expired;
+      const bool expired = standing.out && !end_stated && standing.closed < standing.out;
       if (expired || (life->failed <= report_->seal.at && life->closed < close_of(window_) + kClockSlack)) {
         bad_until =
             std::max(bad_until.value_or(0), std::min({life->closed, life->process->stopped, close_of(window_)}));
@@ -577,6 +612,7 @@ class Audit {
   const History& history_;
   const Reports& reports_;
   const Limits& limits_;
+  const Tenancy tenancy_{history_, reports_};
   std::multimap<wire::SourceId, WindowId> expiries_;
   std::map<WorkerId, std::vector<const Life*>> lives_of_;
   std::map<std::uint32_t, wire::Launch> launches_;  // by generation

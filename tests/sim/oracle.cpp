@@ -54,6 +54,9 @@ void Oracle::observe(const ledger::Write& write) {
     booted_.try_emplace(peer.boot, stage_.world.now());
   } else if (write.key.starts_with("span/")) {
     const auto span = unpack<wire::Span>(*write.value);
+    const bool leaves_hole = spans_.empty() || span.first > spans_.rbegin()->first + 1;
+    if (leaves_hole && window_start(span.first - 1) + kReach > stage_.world.now())
+      throw Violation("promise 3: windows are left with no span, though no outage was that long");
     spans_[span.last] = span;
     stage_.quorums[span.last] = span.quorum();
     if (!stage_.narrated) return;

@@ -34,7 +34,7 @@ Report::Report(store::Published report, Seal seal, Nanos published_at)
   complete = json["complete"];
   for (const simdjson::dom::element entry : json["missing"]) {
     const std::uint64_t worker = entry["worker"];
-    missing[worker] = std::string_view(entry["reason"]);
+    missing[worker] = entry["replaced"].error() == simdjson::SUCCESS ? "replaced" : std::string_view(entry["reason"]);
     dropped_by_worker[worker] = number_under(entry, "events");
     if (entry["terminated"].error() == simdjson::SUCCESS) terminated.insert(worker);
   }

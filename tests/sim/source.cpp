@@ -1,5 +1,6 @@
 #include "sim/source.hpp"
 
+#include "base/hash.hpp"
 #include "segment/incarnation.hpp"
 
 namespace holdup::sim {
@@ -19,6 +20,14 @@ client::Courier::Options noting_fates(const World& world, History& history, clie
   return options;
 }
 
+// The process is the history's last. Unless it is given a machine, that is its address, which its restarts share.
+client::Courier::Options on_its_machine(const History& history, client::Courier::Options options) {
+  if (options.whereabouts.machine == 0) options.whereabouts.machine = hash(history.processes.back().address);
+  options.whereabouts.pid = static_cast<std::int32_t>(history.processes.size());
+  options.has_exited = [&history](std::int32_t pid) { return history.processes.at(pid - 1).stopped != kNever; };
+  return options;
+}
+
 }  // namespace
 
 Source::Source(Stage& stage, History& history, const wire::Address& address, client::Courier::Options options,
@@ -29,7 +38,7 @@ Source::Source(Stage& stage, History& history, const wire::Address& address, cli
       history_(history),
       process_(history.processes.emplace_back(address, wire::Launch{options.run, options.workers}, loop.wall())),
       network_(stage, loop, history, process_),
-      courier_(loop, network_, noting_fates(stage.world, history, std::move(options))),
+      courier_(loop, network_, noting_fates(stage.world, history, on_its_machine(history, std::move(options)))),
       first_incarnation_(std::max(static_cast<Incarnation>(loop.random()), segment::kLivesInAProcess)),
       slice_(slice_at(loop.wall())) {
   stage.tell("  {} starts with run '{}' of {}", address, process_.launch.run, process_.launch.workers);
@@ -169,8 +178,13 @@ void Source::tick() {
   catch_up();
   if (finishing_ && slice_ < slice_at(loop.wall())) {
     cut_slice();
-    while (!vouches_.empty()) dismiss(vouches_.begin()->first, wire::Dismissal::stopped);
+    for (const auto& [first, vouch] : std::exchange(vouches_, {})) {
+      vouch->dismissal = wire::Dismissal::stopped;
+      vouch->until = now();
+      vouch->released = true;
+    }
     return hold_back([this, at = now()] {
+      courier_.vouches().stop_all(at);
       courier_.close(at);
       closed_ = true;
     });

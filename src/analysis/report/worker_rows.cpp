@@ -32,6 +32,7 @@ void write_missing_worker(const Case& now, WorkerId number, JsonWriter& json) {
   json.number("worker", number);
   if (!id || listed_absence(now, *id) == Member::Absence::none) {
     json.string("reason", "refused");
+    json.flag("replaced", std::ranges::binary_search(spec.replaced, number));
   } else {
     json.string("reason", listed_absence(now, *id) == Member::Absence::silent ? "silent" : "dropped");
     json.number_if_any("events", now.seen.workers[*id].total(&WorkerSummary::lost_events));

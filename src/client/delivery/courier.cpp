@@ -13,7 +13,8 @@ constexpr Nanos kStuckAfter = 3 * kSecond;  // longer than a cluster takes to st
 Courier::Courier(wire::Loop& loop, wire::Network& network, Options options)
     : loop_(loop),
       options_(std::move(options)),
-      sources_({options_.run, options_.workers}, options_.version, [&loop] { return loop.random(); }),
+      sources_({options_.run, options_.workers}, options_.version, options_.whereabouts,
+               [&loop] { return loop.random(); }),
       backlog_([this](const segment::Header& header, Fate fate) { on_settled(header, fate); },
                [this](const segment::Header& header) {
                  if (options_.on_settled) options_.on_settled(header, Fate::dropped);
@@ -23,7 +24,7 @@ Courier::Courier(wire::Loop& loop, wire::Network& network, Options options)
                  if (!turned_away_ && (!idle() || caller_.directory().all_down())) problem_ = failure;
                },
                [this] { pump(); }}),
-      locator_(caller_, backlog_, options_.job, locator_hooks()),
+      locator_(caller_, backlog_, options_.job, options_.whereabouts, locator_hooks()),
       dispatcher_(caller_, backlog_, options_.workers, dispatcher_hooks()),
       registrar_(caller_, locator_, sources_, options_.job,
                  [this](const wire::Hello::Reply& reply, WindowId stated) { on_hello(reply, stated); }),
@@ -42,8 +43,21 @@ Locator::Hooks Courier::locator_hooks() {
   const auto on_sealed = [this](StreamId stream, SliceId open_from) {
     if (stream == dispatcher_.stream()) dispatcher_.hear_open_from(open_from);
   };
-  return {options_.own_clock ? options_.own_clock : [this] { return loop_.wall(); }, options_.on_clock_jump, on_hole,
-          on_sealed, [this] { return sources_.ids(); }};
+  const auto on_suspects = [this](const std::map<wire::SourceId, std::int32_t>& pids) {
+    // A statement has room for few deaths, so each process of the machine begins at another place.
+    const auto middle = pids.lower_bound(sources_.newest());
+    const auto look_for = [this](const auto& suspect) {
+      if (options_.has_exited(suspect.second)) sources_.note_death(suspect.first, locator_.present());
+    };
+    std::for_each(middle, pids.end(), look_for);
+    std::for_each(pids.begin(), middle, look_for);
+  };
+  return {options_.own_clock ? options_.own_clock : [this] { return loop_.wall(); },
+          options_.on_clock_jump,
+          on_hole,
+          on_sealed,
+          [this] { return sources_.ids(); },
+          on_suspects};
 }
 
 Dispatcher::Hooks Courier::dispatcher_hooks() {

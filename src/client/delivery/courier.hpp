@@ -33,6 +33,8 @@ class Courier {
     // Events are refused or set aside, for a reason that the job's user has to mend. It must not call the courier.
     std::function<void(const std::string& reason)> on_refusal;
     std::string version;  // of the job's code
+    wire::Whereabouts whereabouts;
+    std::function<bool(std::int32_t pid)> has_exited;  // of another process there, if the machine is known
   };
 
   Courier(wire::Loop& loop, wire::Network& network, Options options);

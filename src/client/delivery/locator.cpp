@@ -23,7 +23,7 @@ void Locator::locate(const wire::Address& peer) {
   const Nanos sent = hooks_.own_clock();
   const bool had_met = directory_.peer(peer).met;
   directory_.peer(peer).asked_at = caller_.loop().now();
-  const wire::Locate time_and_spans{from, job_, hooks_.sources()};
+  const wire::Locate time_and_spans{from, job_, hooks_.sources(), whereabouts_};
   caller_.ask(peer, time_and_spans, kLocateTimeout, [=, this](const std::optional<wire::Locate::Reply>& reply) {
     if (!reply) return;
     const bool stale =
@@ -37,6 +37,7 @@ void Locator::locate(const wire::Address& peer) {
       hooks_.on_clock_jump();
     }
     hooks_.on_sealed(reply->stream, reply->open_from);
+    if (clock_.known()) hooks_.on_suspects(reply->suspects);
     directory_.learn(reply->spans);
     WindowId uncovered = from;
     for (const wire::Span& span : reply->spans) {

@@ -16,13 +16,15 @@ class Locator {
     std::function<void(WindowId first, WindowId end)> on_hole;  // those windows will never have a span
     std::function<void(StreamId stream, SliceId open_from)> on_sealed;
     std::function<std::vector<wire::SourceId>()> sources;
+    std::function<void(const std::map<wire::SourceId, std::int32_t>& pids)> on_suspects;  // once the time is known
   };
 
-  Locator(Caller& caller, const Backlog& backlog, std::string job, Hooks hooks)
+  Locator(Caller& caller, const Backlog& backlog, std::string job, wire::Whereabouts whereabouts, Hooks hooks)
       : caller_(caller),
         directory_(caller.directory()),
         backlog_(backlog),
         job_(std::move(job)),
+        whereabouts_(whereabouts),
         hooks_(std::move(hooks)) {}
 
   void locate(const wire::Address& peer);
@@ -42,6 +44,7 @@ class Locator {
   Directory& directory_;
   const Backlog& backlog_;
   std::string job_;
+  wire::Whereabouts whereabouts_;
   Hooks hooks_;
   ClusterClock clock_;
   Nanos located_at_ = 0;

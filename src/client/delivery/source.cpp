@@ -23,8 +23,8 @@ Nanos time_of_end(const Blob& final_segment) {
 
 }  // namespace
 
-Source::Source(wire::Statement identity, WindowId first, Vouches& vouches)
-    : identity_(std::move(identity)), vouches_(&vouches), next_(first) {}
+Source::Source(wire::Statement identity, WindowId first, Vouches& vouches, wire::Deaths& deaths)
+    : identity_(std::move(identity)), vouches_(&vouches), deaths_(&deaths), next_(first) {}
 
 void Source::keep_later(Lives& lives, const Life& life) {
   Life& known = lives[life.stated.worker];
@@ -113,6 +113,7 @@ void Source::settle(const segment::Header& header, bool acknowledged) {
     if (acknowledged) {
       lossy_.erase(lossy_.begin(), lossy_.upper_bound(window));
       vouches_->note_acknowledged(window);
+      std::erase_if(*deaths_, [window](const auto& death) { return window_at(death.second) <= window; });
       forget_lives(window - kRestatedWindows);
     } else {
       give_up(window);
@@ -139,6 +140,7 @@ wire::Statement Source::statement(StatementKind kind, WindowId window) const {
   if (kind == StatementKind::hello) return made;
   made.segments = recorded_in(window);
   vouches_->state(made);
+  made.deaths = *deaths_;
   return made;
 }
 

@@ -27,7 +27,7 @@ namespace holdup::client {
 class Source {
  public:
   // `identity` has what all its statements share.
-  Source(wire::Statement identity, WindowId first, Vouches& vouches);
+  Source(wire::Statement identity, WindowId first, Vouches& vouches, wire::Deaths& deaths);
 
   void open(segment::Key key, Nanos began);
   // A final segment ends its life.
@@ -109,6 +109,7 @@ class Source {
 
   wire::Statement identity_;
   Vouches* vouches_;
+  wire::Deaths* deaths_;  // each is stated until a watermark of its own window, or of a later one, is acknowledged
   std::map<segment::Key, Life> running_;
   Lives latest_, folded_;            // as of now, and as of the last closed window
   std::map<SliceId, Slice> slices_;  // of the windows that are not closed

@@ -18,8 +18,9 @@ Source& Sources::source_of(Incarnation incarnation, WindowId window) {
                                  .launch = launch_,
                                  .process = process,
                                  .first_window = all_.empty() ? window : 0,
-                                 .version = version_};
-  return all_.emplace_back(identity, window, vouches_);
+                                 .version = version_,
+                                 .whereabouts = whereabouts_};
+  return all_.emplace_back(identity, window, vouches_, deaths_);
 }
 
 void Sources::open(segment::Key key, Nanos began) { source_of(key.incarnation, window_at(began)).open(key, began); }

@@ -14,8 +14,12 @@ namespace holdup::client {
 
 class Sources {
  public:
-  Sources(wire::Launch launch, std::string version, std::function<std::uint64_t()> random)
-      : launch_(std::move(launch)), version_(std::move(version)), random_(std::move(random)) {}
+  Sources(wire::Launch launch, std::string version, wire::Whereabouts whereabouts,
+          std::function<std::uint64_t()> random)
+      : launch_(std::move(launch)),
+        version_(std::move(version)),
+        whereabouts_(whereabouts),
+        random_(std::move(random)) {}
   Sources(const Sources&) = delete;
 
   // As in Source.
@@ -37,6 +41,11 @@ class Sources {
   wire::SourceId newest() const { return all_.empty() ? 0 : all_.back().identity().source; }
   std::vector<wire::SourceId> ids() const;
 
+  // Another source's process had exited by that time.
+  void note_death(wire::SourceId source, Nanos by) {
+    if (deaths_.size() < wire::kMaxStatedDeaths) deaths_.try_emplace(source, by);
+  }
+
   Vouches& vouches() { return vouches_; }
   std::list<Source>& all() { return all_; }
   const std::list<Source>& all() const { return all_; }
@@ -46,8 +55,10 @@ class Sources {
 
   wire::Launch launch_;
   std::string version_;
+  wire::Whereabouts whereabouts_;
   std::function<std::uint64_t()> random_;
   Vouches vouches_;
+  wire::Deaths deaths_;
   std::list<Source> all_;  // oldest first
 };
 

@@ -8,13 +8,11 @@ namespace holdup::client {
 
 void Vouches::coordinate(Nanos from) {
   coordinating_ = true;
-  suspend_until(from);
+  sure_from_ = from;
 }
 
 void Vouches::vouch(WorkerId first, std::uint32_t count, Nanos at) {
-  const wire::Vouch& made = standing_[first] = {first, count, at};
-  const auto overlaps = [&](const wire::Vouch& old) { return old.covers(first) || made.covers(old.first); };
-  if (std::ranges::any_of(dismissed_, overlaps)) suspend_until(at + wire::kVouchRemembered);
+  standing_[first] = {.first = first, .count = count, .began = at, .serial = ++made_};
 }
 
 void Vouches::dismiss(WorkerId first, wire::Dismissal dismissal, Nanos at) {
@@ -24,12 +22,16 @@ void Vouches::dismiss(WorkerId first, wire::Dismissal dismissal, Nanos at) {
   vouch.dismissal = dismissal;
   vouch.until = std::max(at, vouch.began);
   if (dismissed_.size() <= kMaxWorkers) return;
+  const wire::Untracked oldest{dismissed_.front().first, dismissed_.front().began, dismissed_.front().until};
+  if (oldest.until >= acknowledged_until_) untracked_ = oldest.with(untracked_.value_or(oldest));
   dismissed_.pop_front();
-  suspend_until(at + wire::kVouchRemembered);
 }
 
 void Vouches::stop_all(Nanos at) {
-  while (!standing_.empty()) dismiss(standing_.begin()->first, wire::Dismissal::stopped, at);
+  while (!standing_.empty()) {
+    dismiss(standing_.begin()->first, wire::Dismissal::stopped, at);
+    dismissed_.back().released = true;
+  }
 }
 
 void Vouches::state(wire::Statement& statement) const {
@@ -39,10 +41,12 @@ void Vouches::state(wire::Statement& statement) const {
     if (vouch.until >= std::min(start, acknowledged_until_)) statement.vouches.push_back(vouch);
   }
   for (const auto& [first, vouch] : standing_) statement.vouches.push_back(vouch);
+  statement.untracked = untracked_;
 }
 
 void Vouches::note_acknowledged(WindowId window) {
   acknowledged_until_ = std::max(acknowledged_until_, window_start(window + 1));
+  if (untracked_ && untracked_->until < acknowledged_until_) untracked_.reset();
   while (!dismissed_.empty() && dismissed_.front().until + wire::kVouchRemembered < acknowledged_until_) {
     dismissed_.pop_front();
   }
@@ -51,6 +55,7 @@ void Vouches::note_acknowledged(WindowId window) {
 void Vouches::move_by(Nanos step) {
   sure_from_ += step;
   acknowledged_until_ += step;
+  if (untracked_) untracked_ = {untracked_->worker, untracked_->from + step, untracked_->until + step};
   for (auto& [first, vouch] : standing_) vouch.began += step;
   for (wire::Vouch& vouch : dismissed_) {
     vouch.began += step;

@@ -1,10 +1,9 @@
 // What a job handle has to state as its job's coordinator (wire/vouch.hpp). Times are the cluster's.
 //
 // Invariants:
-//  1. A watermark that is `coordinated` has every vouch that stood at any time in its window.
+//  1. A watermark that is `coordinated` has every vouch that stood at any time in its window, or is untracked.
 //  2. A dismissal is stated until a watermark of its own window, or of a later one, is acknowledged.
-//  3. Peers know a process only by its block. So no window is `coordinated` while they may still take a process that
-//     was dismissed for its successor in the same block.
+//  3. Past the limit of dismissals that await that, the oldest are forgotten, and are stated as untracked.
 #pragma once
 
 #include <deque>
@@ -30,13 +29,13 @@ class Vouches {
   void move_by(Nanos step);
 
  private:
-  void suspend_until(Nanos time) { sure_from_ = std::max(sure_from_, time); }
-
   bool coordinating_ = false;
   Nanos sure_from_ = 0;  // a window that opens earlier is not `coordinated`
   std::map<WorkerId, wire::Vouch> standing_;
   std::deque<wire::Vouch> dismissed_;  // in that order
+  std::optional<wire::Untracked> untracked_;
   Nanos acknowledged_until_ = 0;
+  std::uint32_t made_ = 0;
 };
 
 }  // namespace holdup::client

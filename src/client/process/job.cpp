@@ -11,6 +11,7 @@
 #include "base/fork_gate.hpp"
 #include "base/limits.hpp"
 #include "client/process/blocked_signals.hpp"
+#include "client/vitals/neighbours.hpp"
 #include "segment/names.hpp"
 #include "wire/address.hpp"
 
@@ -141,6 +142,8 @@ Shipper::Options Job::shipper_options(const holdup_options& options) {
                            wire::cluster_addresses(text(options.cluster)), options.buffer_bytes},
                           options.paced_from_ns};
   result.courier.version = segment::clean_end(from_environment("HOLDUP_VERSION", ""), kMaxVersionBytes);
+  result.courier.whereabouts = own_whereabouts();
+  result.courier.has_exited = has_exited;
   result.courier.on_refusal = [this](const std::string& reason) { notices_.tell(reason, reason); };
   result.before_round = [this] { openings_seen_ = witness_.openings(); };
   result.after_round = [this](Courier& courier, Nanos present) { renew_will(courier, present); };

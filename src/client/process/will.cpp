@@ -45,6 +45,7 @@ std::vector<wire::Statement> Will::statements(Nanos uptime, const std::set<Worke
   for (wire::Vouch& vouch : last.vouches) {
     if (vouch.is_dismissed()) continue;
     vouch.dismissal = wire::Dismissal::stopped;
+    vouch.released = true;
     vouch.until = std::max(vouch.began, stopped_at);
   }
 

@@ -1,0 +1,16 @@
+# 358: five excuses of the simulation's oracle
+
+**Found by** [a second reader of the known bugs](../second-reading-of-the-known-bugs.md), a model. Each excuse was wider than its reason, and the last had hidden a false `complete`.
+
+| the oracle allowed | it now demands |
+|---|---|
+| An early expiry, if any other process had ever run the worker. | Another process of the launch has run each worker since this one last spoke, and this one is really dead. |
+| Any old dismissal of the block to end a process's listing. | The dismissal is of the same launch, and came after the process began or can be meant for it. |
+| No `missed` for a worker that its source never named. | `missed` for every worker in the history, once the source closes a later window. |
+| Any hole in the spans. | The hole's windows were five minutes old when the next span was made. |
+| No listing of a block that had two processes. | A process that the vouch can mean has been heard, and lacks nothing. This holds in launches that are not analysed too. |
+
+`tests/sim/tenancy.cpp` says from the history which processes a vouch can mean.
+
+The check for needless listings was changed in both directions. It used to allow a vouch to be listed in any window that its process had not closed, so it could not see 424. It now counts a clean goodbye as an answer, and a dismissal as an end.
+It allows a listing in the window of the goodbye if the vouch came after that goodbye, and beside a process that was dismissed before the vouch or started after its end. In each of these, the same statements arise when the vouch means an unheard process, and then the listing is owed.

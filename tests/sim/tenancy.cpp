@@ -1,0 +1,104 @@
+#include "sim/tenancy.hpp"
+
+#include <algorithm>
+
+namespace holdup::sim {
+namespace {
+
+// These are the manual's figures.
+constexpr Nanos kClocksAgreeWithin = 5 * kMillisecond;
+constexpr Nanos kDismissedWithin = 5 * kSecond;
+constexpr Nanos kLingersAfterItsCoordinator = 60 * kSecond;
+
+bool was_sent_away(const History::Vouch& vouch) { return vouch.is_dismissed() && !vouch.released; }
+
+}  // namespace
+
+WindowId last_closed(const History::Process& process, const Reports& reports, WindowId through) {
+  WindowId last = 0;
+  for (const History::Word& word : process.words) {
+    if (word.kind == wire::Statement::Kind::hello || !word.filed || *word.filed > through) continue;
+    const auto report = reports.find(*word.filed);
+    if (report == reports.end() || !report->second.manifest.spec.given_up) last = std::max(last, *word.filed);
+  }
+  return last;
+}
+
+Tenancy::Tenancy(const History& history, const Reports& reports) : history_(history), reports_(reports) {
+  std::map<const History::Process*, Nanos> last_breaths;
+  for (const History::Life& life : history.lives)
+    last_breaths[life.process] = std::max(last_breaths[life.process], life.closed);
+  for (const History::Vouch& vouch : history.vouches) {
+    std::vector<Tenant>& tenants = tenants_[&vouch];
+    for (const History::Life& life : history.lives) {
+      const History::Process* process = life.process;
+      if (process->launch != vouch.coordinator->launch || !vouch.covers(life.key.worker)) continue;
+      if (tenant_of(vouch, process) != nullptr) continue;
+      Tenant& tenant = tenants.emplace_back(process, life.opened);
+      const auto goodbye = std::ranges::find(process->words, wire::Statement::Kind::goodbye, &History::Word::kind);
+      if (goodbye != process->words.end()) tenant.left = std::max(last_breaths[process], window_start(goodbye->from));
+    }
+  }
+}
+
+const Tenancy::Tenant* Tenancy::tenant_of(const History::Vouch& vouch, const History::Process* process) const {
+  const std::vector<Tenant>& tenants = tenants_of(vouch);
+  const auto found = std::ranges::find(tenants, process, &Tenant::process);
+  return found == tenants.end() ? nullptr : &*found;
+}
+
+bool Tenancy::was_told(const History::Vouch& vouch, Nanos time, WindowId window) const {
+  const auto report = reports_.find(window_at(time));
+  return last_closed(*vouch.coordinator, reports_, window) >= window_at(time) &&
+         (report == reports_.end() || !report->second.manifest.spec.given_up);
+}
+
+bool Tenancy::may_be_meant(const Tenant& tenant, const History::Vouch& vouch, WindowId window) const {
+  const bool had_left = window_at(tenant.left) < window_at(vouch.began - kSliceLength);
+  if (had_left) return false;
+  bool is_later = false;
+  for (const History::Vouch& other : history_.vouches) {
+    is_later |= &other == &vouch;
+    const Tenant* there = &other == &vouch ? nullptr : tenant_of(other, tenant.process);
+    if (there == nullptr) continue;
+    if (is_later) {
+      const bool came_for_it = vouch.is_dismissed() && vouch.until <= other.began && other.began <= tenant.opened;
+      if (came_for_it && other.coordinator == vouch.coordinator &&
+          (window < window_at(tenant.opened) || was_told(other, other.began, window_at(tenant.opened))))
+        return false;
+      continue;
+    }
+    const auto is_rival = [&](const Tenant& each) {
+      return &each != there && each.opened < other.until && may_be_meant(each, other, window_at(other.began));
+    };
+    if (was_sent_away(other) && there->opened < other.until - kClocksAgreeWithin && other.until <= vouch.began &&
+        (other.coordinator == vouch.coordinator || was_told(other, other.until, window_at(vouch.began))) &&
+        std::ranges::none_of(tenants_of(other), is_rival))
+      return false;
+  }
+  return true;
+}
+
+bool Tenancy::is_plainly_meant(const Tenant& tenant, const History::Vouch& vouch) const {
+  if (tenant.left <= vouch.began) return false;
+  bool is_later = false;
+  for (const History::Vouch& other : history_.vouches) {
+    is_later |= &other == &vouch;
+    const Tenant* there = &other == &vouch ? nullptr : tenant_of(other, tenant.process);
+    if (there == nullptr) continue;
+    if (is_later) {
+      const Nanos opened_by = tenant.opened + kClocksAgreeWithin;
+      const bool had_ended =
+          (vouch.is_dismissed() && vouch.until <= opened_by) || !was_told(vouch, other.began, window_at(other.began));
+      if (had_ended && (other.began <= opened_by || was_sent_away(vouch))) return false;
+      continue;
+    }
+    if (was_sent_away(other) && there->opened < other.until && other.until <= vouch.began) return false;
+    const bool left_soon =
+        tenant.left < vouch.began + (other.released ? kLingersAfterItsCoordinator : kDismissedWithin);
+    if (tenant.opened < vouch.began && left_soon) return false;
+  }
+  return true;
+}
+
+}  // namespace holdup::sim
