@@ -28,7 +28,7 @@ function incidentItem(incident, view) {
       lastCulprit && lastCulprit !== incident.culprit && ` · last named ${lastCulprit}`,
       qualifier({...verdict, standing}) && [" · ", term(qualifier({...verdict, standing}))],
       verdict.cause && verdict.cause !== "unknown" && ` · ${causeOf(verdict)}`,
-      lostMs > 0 ? ` · ${duration(lostMs / 1000)} lost`
+      lostMs > 0 && !standing ? ` · ${duration(lostMs / 1000)} lost`
         : verdict.share > 0 && ` · up to ${percent(verdict.share)} of the path`,
       pin && [" · ", term("Bundle"), ": ", html("a", {href: source.bundleUrl(job.job, pin)}, "download")]));
 }

@@ -67,7 +67,7 @@ function windowBefore({report: {verdict, window}, nearby: listed, job}) {
 function ask({job, here, live, now: time, range, beforeAt, incidents: listed}) {
   const hasReports = job && job.last !== null;
   const isHeld = hasReports && !(here.at < job.first || here.at > job.last);
-  if (live && job && job.running && !job.ended && time - job.last - 2 >= EARLY_SECONDS) {
+  if (live && job && job.running && time - job.last - 2 >= EARLY_SECONDS) {
     early.want(round, job.job, job.last || 0, round);
   }
   if (isHeld) report.want(round, job.job, here.at || job.last);
@@ -101,9 +101,17 @@ function earlyFor({job, live, now: time}, reported) {
   return isLatest && time - answer.window - 1 <= FRESH_SECONDS ? answer : undefined;
 }
 
+// A job's state comes from its reports, so only an early answer tells that the next launch has begun.
+function withRelaunch(job) {
+  const answer = !early.error && early.of(job.job);
+  if (!answer || !(answer.generation > job.generation && answer.window > job.last)) return job;
+  const {running, fresh, overdue, waiting_for: awaited, first, last} = job;
+  return {job: job.job, running, fresh, overdue, waiting_for: awaited, first, last};
+}
+
 function currentView() {
   const here = place();
-  const all = jobs.value && jobs.value.jobs;
+  const all = jobs.value && jobs.value.jobs.map(withRelaunch);
   const job = all && chooseJob(all, here, view.shown, now());
   const name = job ? job.job : null;
   const next = {

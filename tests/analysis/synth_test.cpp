@@ -1,4 +1,9 @@
 // The virtual job of `holdup synth`, played without a cluster. Its events depend on its start time as on its seed.
+#include <fmt/format.h>
+
+#include <cmath>
+#include <set>
+
 #include "analysis/job_matchers.hpp"
 #include "synth/event_generator.hpp"
 #include "synth/training.hpp"
@@ -47,6 +52,34 @@ auto virtual_reports(double rate, int seconds, const char* fault, std::uint64_t 
 
 auto training_reports(const char* fault) {
   return virtual_reports<synth::TrainingPlan, synth::TrainingRank>(200, 50, fault, 5, 1'800'000'000);
+}
+
+// All fifteen wait for it, and which of them the path comes out of is chance.
+TEST(VirtualJob, ASteadyIncidentKeepsItsVictim) {
+  const auto all = virtual_reports<synth::Timetable, synth::EventGenerator>(
+      2000, 16, "straggler:worker=3,factor=5,at=4s", 1, 1'800'000'000);
+  std::set<std::string> victims;
+  for (const Json& report : std::span(all).subspan(6)) {
+    const std::string text = report["verdict"]["text"];
+    ASSERT_TRUE(text.ends_with("is blocked on messages from worker 3.")) << text;
+    victims.insert(text.substr(text.rfind("Worker ")));
+  }
+  EXPECT_THAT(victims, testing::SizeIs(1));
+}
+
+TEST(VirtualJob, TheTextRoundsTheReportsOwnFigures) {
+  const auto rounded = [](double value) {
+    return value < 9.95 ? fmt::format(" {:.1f}x", std::round(10 * value) / 10)
+                        : fmt::format(" {}x", std::lround(value));
+  };
+  const auto all = virtual_reports<synth::Timetable, synth::EventGenerator>(
+      2000, 16, "straggler:worker=3,factor=5,at=4s", 1, 1'800'000'000);
+  for (const Json& report : std::span(all).subspan(6)) {
+    const Json& evidence = report["verdict"]["evidence"][0];
+    EXPECT_THAT(report["verdict"]["text"],
+                testing::HasSubstr(rounded(evidence["value"].get<double>() / evidence["typical"].get<double>())));
+    EXPECT_THAT(report["explanation"]["symptom"], testing::HasSubstr(rounded(report["health"]["latency"])));
+  }
 }
 
 // Its neighbours in its process and on its host differ from their past by chance, as little as it does itself.

@@ -66,6 +66,7 @@ class ScriptedPeer(ThreadingHTTPServer):
 
     def __init__(self) -> None:
         self.latest = report(finding("unexplained"))
+        self.early: Json = {}
         self.incidents: list[Json] = []  # newest first
         self.job: Json = {"job": JOB, "running": True, "fresh": True, "first": NOW - 1000, "last": NOW - 1}
         self.bundles: list[bytes] = []  # served in turn, with no length, as over HTTP/1.0
@@ -91,7 +92,9 @@ class ScriptedPeer(ThreadingHTTPServer):
                     return None
                 if url.path.endswith("/early"):
                     self.send_response(200)
-                    return self.end_headers()
+                    self.end_headers()
+                    self.wfile.write(json.dumps(peer.early).encode() if peer.early else b"")
+                    return None
                 body = json.dumps(peer.answer(url.path.split("/")[-1], dict(urllib.parse.parse_qsl(url.query))))
                 self.send_response(200)
                 self.send_header("Content-Length", str(len(body)))

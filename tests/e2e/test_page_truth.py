@@ -167,3 +167,31 @@ def test_no_worker_has_most_of_the_path_when_all_are_missing(peer: ScriptedPeer,
     page.get(peer.url)
     sees(page, "#workers", "workers")
     assert text_of(page, "#evidence") == ""
+
+
+@pytest.mark.parametrize("before", [{"ended": True}, {"silent": True, "last_heard": NOW - 9}], ids=["ended", "killed"])
+def test_a_relaunchs_early_answer_replaces_the_last_launchs_state(
+    peer: ScriptedPeer, page: webdriver.Chrome, before: Json
+) -> None:
+    peer.job |= {"last": NOW - 7, "generation": 1, **before}
+    peer.early = report(finding("none"), early=True, generation=2, health={"state": "fine"})
+    page.get(peer.url)
+    sees(page, "h1", "Nothing is holding the job up")
+    assert "crashed" not in text_of(page, "#verdict")
+    assert text_of(page, "#job").strip() == JOB
+
+
+def test_a_standing_finding_has_lost_nothing_and_the_job_is_not_accused(
+    peer: ScriptedPeer, page: webdriver.Chrome
+) -> None:
+    verdict = finding("slow_worker", standing=True, lost_ms=13_000, **named(68))
+    whole = {"kind": "unexplained", "label": "the whole job", "excess": 0.4, "test": 1, "accused": True}
+    explanation = {"symptom": "It is as ever.", "threshold": 1, "suspects": [whole]}
+    peer.latest = report(verdict, health={"state": "fine"}, explanation=explanation)
+    span = {"from": NOW - 30, "to": NOW - 1, "peak": NOW - 2, "ongoing": True, "kind": "slow_worker"}
+    peer.incidents = [{**span, "culprit": "worker 68", "verdict": verdict, "standing": True, "lost_ms": 13_000}]
+    page.get(peer.url)
+    sees(page, "#incidents", "standing")
+    sees(page, "#explanation", "the whole job")
+    assert "13 s" not in text_of(page, "#incidents") + text_of(page, "#explanation")
+    assert "Accused" not in text_of(page, "#explanation")

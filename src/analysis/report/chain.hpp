@@ -1,6 +1,8 @@
 // Who waits for whom: the critical path as its victims feel it.
 #pragma once
 
+#include <map>
+
 #include "analysis/judge/case.hpp"
 
 namespace holdup::analysis {
@@ -16,8 +18,12 @@ struct Hop {
   Ratio share = 0;
 };
 
+// Each one's number and operator, by the number of the worker that it waited for.
+using Victims = std::map<WorkerId, std::pair<WorkerId, std::string>>;
+
 // From the furthest victim to the finding's worker, or, with no such worker, to the one with the largest share.
-std::vector<Hop> trace_chain(const Case& now, const Blocked& blocked, const Finding* finding);
+// Where many wait alike, it keeps the victims of the last report, so that a steady incident has a steady text.
+std::vector<Hop> trace_chain(const Case& now, const Blocked& blocked, const Finding* finding, const Victims& before);
 
 // The part of this window's path that is on the finding's culprit.
 Ratio share_of(const Case& now, const Finding& finding);

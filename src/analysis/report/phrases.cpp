@@ -9,8 +9,8 @@ namespace holdup::analysis {
 std::string in_percent(Ratio share) { return fmt::format("{}%", (share + 50) / 100); }
 
 std::string factor(std::int64_t value, std::int64_t base) {
-  const std::int64_t tenths = (scale(value, 100, std::max<std::int64_t>(base, 1)) + 5) / 10;
-  return tenths < 100 ? fmt::format("{}.{}x", tenths / 10, tenths % 10) : fmt::format("{}x", tenths / 10);
+  const std::int64_t hundredths = scale(value, 100, std::max<std::int64_t>(base, 1)), tenths = (hundredths + 5) / 10;
+  return tenths < 100 ? fmt::format("{}.{}x", tenths / 10, tenths % 10) : fmt::format("{}x", (hundredths + 50) / 100);
 }
 
 std::string duration(Nanos time) {

@@ -228,6 +228,15 @@ Deployment deployment_in(Report report) {
   return deployment;
 }
 
+Victims victims_in(Report report) {
+  const std::vector<Report> hops = elements_of(report, "chain");
+  Victims victims;
+  for (std::size_t i = 1; i < hops.size(); ++i)
+    victims[std::uint64_t(hops[i]["worker"])] = {std::uint64_t(hops[i - 1]["worker"]),
+                                                 std::string(field_or(hops[i - 1], "op", ""sv))};
+  return victims;
+}
+
 // `expected` are the workers that the new report has rows for in any case.
 Precedent read(Report report, const WindowSpec& spec, const Numbering& expected) {
   check_report_version(report["version"]);
@@ -242,6 +251,7 @@ Precedent read(Report report, const WindowSpec& spec, const Numbering& expected)
   precedent.deployment = follow_deployment(deployment_in(report), spec, since, relaunched, before.size());
   if (!relaunched) {
     if (since != 1) break_off(past);
+    precedent.victims = victims_in(report);
     return precedent;
   }
   const std::vector<Member> forerunners = past.members;

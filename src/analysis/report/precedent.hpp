@@ -2,6 +2,7 @@
 #pragma once
 
 #include "analysis/judge/past.hpp"
+#include "analysis/report/chain.hpp"
 #include "analysis/report/changes.hpp"
 #include "analysis/report/json_writer.hpp"
 
@@ -12,6 +13,7 @@ struct Precedent {
   Past past;              // with a member for each worker
   Numbering numbering;    // of the new report's rows
   Deployment deployment;  // as of the new window
+  Victims victims;
 };
 
 // What is usual for the job outlives a gap in the windows and a restart. Of an engine whose past has another layout,

@@ -49,7 +49,7 @@ std::string compose(const Observation& seen, const Precedent& precedent, Verdict
   const Finding* const finding = verdict.findings.empty() ? nullptr : &verdict.findings.front();
   charge_silence(finding, now);
   const Blocked blocked = find_blocked(now, finding);
-  const std::vector<Hop> chain = trace_chain(now, blocked, finding);
+  const std::vector<Hop> chain = trace_chain(now, blocked, finding, precedent.victims);
   const Deployment deployment = with_scaling(precedent.deployment, now, verdict);
 
   JsonWriter json(kUsualReportBytes + kUsualRowBytes * seen.workers.size());

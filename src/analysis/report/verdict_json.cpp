@@ -9,6 +9,8 @@ namespace holdup::analysis {
 namespace {
 
 constexpr std::size_t kSuspectsShown = 8;
+// Below this, whole units would give a reader another factor than the text has.
+constexpr std::int64_t kMostExactThousandths = 100'000'000;
 
 double in_hundredths(Ratio value) { return decimal((value + 50) / 100 * 100); }
 
@@ -90,7 +92,7 @@ std::int64_t more_workers_for(const Verdict& verdict, const Finding& finding, Ra
 Json evidence_json(const Evidence& evidence) {
   const auto figure = [&](std::int64_t value) {
     if (!evidence.in_thousandths()) return Json(value);
-    return value > 0 && value < 10'000 ? Json(decimal(ratio(value, 1000))) : Json(value / 1000);
+    return value > 0 && value < kMostExactThousandths ? Json(decimal(ratio(value, 1000))) : Json(value / 1000);
   };
   Json json{{"measure", evidence.measure}, {"value", figure(evidence.value)}, {"typical", figure(evidence.typical)}};
   for (const std::int64_t other : evidence.others) json["others"].push_back(figure(other));

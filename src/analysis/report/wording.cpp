@@ -74,7 +74,8 @@ std::string describe_symptom(const Verdict& verdict) {
   std::vector<std::string> parts;
   if (symptom.throughput)
     parts.push_back(fmt::format("throughput is {} of its usual", in_percent(*symptom.throughput)));
-  if (symptom.latency) parts.push_back(fmt::format("latency is {} its usual", factor(*symptom.latency, kOne)));
+  if (symptom.latency)
+    parts.push_back(fmt::format("latency is {} its usual", factor((*symptom.latency + 50) / 100, 100)));
   if (parts.empty()) return "The job's speed cannot be compared with its past in this window.";
   return fmt::format("The job's {}.", fmt::join(parts, ", and its "));
 }
