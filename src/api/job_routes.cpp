@@ -46,6 +46,12 @@ void add_answer(Json& job, const IncidentLog& history) {
 
 }  // namespace
 
+// A paced job may begin ahead of the clock, but only a clock that went back leaves the planned windows ahead.
+Nanos set_back_by(const peer::JobState& job, const peer::Status& status) {
+  const WindowId passed = std::max(job.published, std::min(job.reported_through(), status.planned - 1));
+  return is_ahead(passed, status.time) ? -report_age(passed, status.time) : 0;
+}
+
 bool lacks_room(const peer::JobState& job, Nanos now) {
   const WindowId sealed = std::max(job.sealed, job.reported_through());
   return job.running && job.no_room_on.size() >= 2 && report_age(sealed, now) > kOverdueAfter;
@@ -53,7 +59,7 @@ bool lacks_room(const peer::JobState& job, Nanos now) {
 
 std::string waiting_for(const Call& call, const peer::JobState& job) {
   if (!call.status.ready) return "this peer, which is not ready: " + call.status.why_not_ready;
-  if (is_ahead(job.published, call.status.time)) return "the peers' clocks, which have gone back";
+  if (set_back_by(job, call.status) > 0) return "the peers' clocks, which have gone back";
   if (job.sealed > job.published && !lacks_room(job, call.status.time)) return "the peers to analyse its events";
   if (!job.no_room_on.empty()) return "room for its events on " + some_peers(job.no_room_on);
   std::vector<std::string> parts;
@@ -101,7 +107,7 @@ Entries own_entries(const Call& call, const JobFilter& wanted) {
         state = call.services.lookout.complete(std::move(state), call.status);
       // Waiting out the grace is no delay, and the latest report then still stands.
       const bool is_due_later = (state.waiting_for_returns || state.departed) && !lacks_room(state, now) &&
-                                !is_stale(state.reported_through(), now) && !is_ahead(state.published, now);
+                                !is_stale(state.reported_through(), now) && set_back_by(state, call.status) == 0;
       job["starting"] = has_no_report_of_its_own && (is_due_later || report_age(state.next, now) <= kOverdueAfter);
       if (has_no_report_of_its_own || !is_due_later)
         job.update({{"overdue", true}, {"waiting_for", waiting_for(call, state)}});

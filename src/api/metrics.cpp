@@ -214,7 +214,7 @@ Response get_metrics(const Call& call) {
     if (!status.ready || !job.running || !tells_age_of(status, job.job)) continue;
     const Nanos age = report_age(job.reported_through(), status.time);
     out.gauge("report_age_seconds", "Time since the window of a running job's latest report closed.",
-              seconds(is_ahead(job.published, status.time) ? -age : age), {{"job_name", job.job}});
+              seconds(set_back_by(job, status) > 0 ? -age : age), {{"job_name", job.job}});
   }
   const auto patient_until = std::chrono::steady_clock::now() + kWholeScrapePatience;
   for (const store::ReportStore::Range& range : call.services.backend.reports().jobs()) {

@@ -85,6 +85,8 @@ struct Call {
 
 // What a job's next report lacks, in words that follow "The next report is waiting for".
 std::string waiting_for(const Call& call, const peer::JobState& job);
+// For how long the job can have no report because the peers' clocks have gone back, or 0.
+Nanos set_back_by(const peer::JobState& job, const peer::Status& status);
 // Whether its windows are held up for lack of room. Its reports may still come, without the events that found none.
 bool lacks_room(const peer::JobState& job, Nanos now);
 

@@ -18,9 +18,9 @@ std::vector<std::string> problems(const peer::Status& status) {
   std::vector<std::string> found = peer::hazards(status);
   const std::size_t most = found.size() + kMostJobProblems;
   for (const peer::JobState& job : status.jobs) {
-    if (is_ahead(job.published, status.time)) {
+    if (const Nanos back = set_back_by(job, status); back > 0) {
       found.push_back(fmt::format("the peers' clocks have gone back, so job '{}' can have no report for {} s", job.job,
-                                  -report_age(job.published, status.time) / kSecond));
+                                  back / kSecond));
     } else if (job.running && is_stale(job.reported_through(), status.time)) {
       found.push_back(fmt::format("the reports of job '{}' are {} s behind", job.job,
                                   report_age(job.reported_through(), status.time) / kSecond));

@@ -219,6 +219,7 @@ Status Node::status(bool with_jobs) {
   const auto time = context.roll.time();
   Status status{.self = context.self.peer,
                 .time = time ? time->now : context.loop.wall(),
+                .planned = context.ledger().spans_end(),
                 .current = context.roll.own_health().current && context.mirror.loaded(),
                 .why_not_ready = impl_->why_not_ready()};
   status.repairing = impl_->repair.under_way();

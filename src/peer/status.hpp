@@ -61,6 +61,7 @@ struct Counter {
 struct Status {
   std::string self;
   Nanos time = 0;        // cluster time
+  WindowId planned = 0;  // the last window that has holders, which is normally the next
   bool current = false;  // its reports are up to date with the ledger, so it may answer for them
   bool ready = false;    // current, and its restart no longer counts as a failure
   std::string why_not_ready;

@@ -37,7 +37,7 @@ void certify(const Identity& subject, const std::string& name, const Identity& i
   checked(BN_rand(serial.get(), kSerialBits, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY));
   checked(BN_to_ASN1_INTEGER(serial.get(), X509_get_serialNumber(certificate)));
   checked(X509_set_version(certificate, X509_VERSION_3));
-  checked(X509_time_adj_ex(X509_getm_notBefore(certificate), -2, 0, nullptr));  // for machines whose clocks are behind
+  checked(ASN1_TIME_set(X509_getm_notBefore(certificate), 0));  // for machines whose clocks are behind
   checked(X509_time_adj_ex(X509_getm_notAfter(certificate), kCertificateYears * 365, 0, nullptr));
   checked(X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "CN", MBSTRING_ASC,
                                      reinterpret_cast<const unsigned char*>(name.c_str()), -1, -1, 0));

@@ -47,6 +47,21 @@ TEST(JobStates, AReportFromBeforeTheDateWentBackIsNotCurrent) {
   EXPECT_THAT(peer.get("/metrics"), testing::HasSubstr("report_age_seconds{job_name=\"j\"} 3600\n"));
 }
 
+TEST(JobStates, AJobThatBeginsAfterTheDateWentBackIsAProblem) {
+  TestPeer peer;
+  peer.backend.change([](peer::Status& status) {
+    status.time = window_start(kStart - 3600);
+    status.planned = kStart - 3599;
+    status.jobs = {{.job = "j", .running = true, .next = kStart}};
+  });
+  const auto problems = [&] { return peer.json("/api/v1/status")["problems"].dump(); };
+  EXPECT_THAT(problems(), testing::Not(testing::HasSubstr("have gone back"))) << "a paced job may begin ahead";
+  peer.backend.change([](peer::Status& status) { status.planned = kStart; });
+  EXPECT_THAT(problems(), testing::HasSubstr("have gone back"));
+  EXPECT_THAT(peer.json("/api/v1/jobs")["jobs"][0].value("waiting_for", ""), testing::HasSubstr("clocks"));
+  EXPECT_THAT(peer.get("/metrics"), testing::HasSubstr("report_age_seconds{job_name=\"j\"} 3600\n"));
+}
+
 TEST(JobStates, ReportsThatHaveAllAgedOutAreGone) {
   TestPeer peer;
   peer.backend.change([](peer::Status& status) {

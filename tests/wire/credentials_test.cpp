@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <openssl/pem.h>
 
 #include <fstream>
 #include <random>
@@ -28,6 +29,16 @@ TEST(Certificate, NamesItsHostsAndOneLabelBeforeAWildcardsDomain) {
   }
   for (const char* host : {"a", "b.test", "example", "a.b.example", "10.0.0.2", "fd00::b"}) {
     EXPECT_FALSE(certificate_names(file, host)) << host;
+  }
+}
+
+TEST(Certificate, IsValidOnAMachineThatHasLostItsDate) {
+  const auto files = issue_credentials({"a.test"});
+  for (const char* name : {"ca.pem", "peer.pem"}) {
+    const std::unique_ptr<BIO, decltype(&BIO_free)> text(BIO_new_mem_buf(files.at(name).c_str(), -1), BIO_free);
+    const std::unique_ptr<X509, decltype(&X509_free)> read(PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr),
+                                                           X509_free);
+    EXPECT_EQ(ASN1_TIME_cmp_time_t(X509_get0_notBefore(read.get()), 1), -1) << name;
   }
 }
 
