@@ -16,3 +16,18 @@ While a peer is away, copies take only free room, but for those of the latest pi
 A keeper with room now still writes its pin if the copies are known to be too few.
 It also let no copy evict anything beside a dead peer, which left the newest incident on one disk. `test_the_latest_pins_outlive_every_disk` caught that.
 A tester (a model) then found that a drain did not end beside a dead peer. While a peer drains, copies evict as usual. `AgedOut.ADrainOntoFullShelvesEndsBesideADeadPeer` failed before that.
+
+## The rest: an absence still evicted pins
+
+**Found by** a tester (a model), with `reboot_beside_drained_peer_evicts_pins`. Beside a drained peer, a reboot of 20 s cost 6 of 16 pins. Both exceptions above let a copy delete another pin's last copy, on the guess that the absent peer was lost.
+
+**Fix.** While a peer is away, a copy displaces only copies that another listed peer also has. The peer lets go first and lists the shelves again, so that two cannot both give up the same pin.
+The displaced pins get their room back when all peers are there, and third copies now make way before anything else.
+
+**Cost.** Some old pins have one copy during an absence, and a drain beside a dead peer can end so. `/api/v1/pins` has one more field.
+
+**What is left.** After the return, shelves may be packed a little differently, and a pin or two at the very end of the ranking can then make way for a second copy. That happened in 23 of 2,000 random absences with pins of unequal sizes, 18 of them beside a drained peer.
+Counting all quotas' free room together did not help, and made pins chase each other. Without giving room back, it happened in 124.
+Where no shelf has a spare copy, as with quotas of two pins, the one newest pin still evicts. `test_the_latest_pins_outlive_every_disk` failed without that.
+
+**Tests.** `PinCopies.ASpareCopyMakesWayWhileAPeerIsAway`, `AnAbsenceCostsNoPin`, `NoPinGoesWhileAPeerIsAwayBesideADrainedOne`, and `AgedOut.AThirdCopyMakesWayBeforeAnyPinsLast`. `ShelvesThatAreRepackedAfterAnAbsenceKeepTheirLastPins` is the expected failure.

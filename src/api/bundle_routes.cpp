@@ -218,7 +218,8 @@ Response get_own_pins(const Call& call) {
   const PeerShelf stock = call.services.pins.stock();
   return json_response({{"budget_bytes", call.services.pins.usage().budget_bytes},
                         {"pins", to_json(stock.shelf.pins())},
-                        {"leaving", to_json(stock.leaving)}});
+                        {"leaving", to_json(stock.leaving)},
+                        {"lent", to_json(stock.lent)}});
 }
 
 Response get_bundle(const Call& call) {

@@ -4,15 +4,10 @@
 
 #include <algorithm>
 #include <cinttypes>
-#include <set>
-#include <utility>
 
 #include "base/hash.hpp"
 
 namespace holdup::api {
-namespace {
-
-constexpr std::uint64_t kPartForLatestPins = 16;
 
 std::vector<Pin> oldest_first(const PinSizes& pins) {
   std::vector<Pin> sorted;
@@ -21,36 +16,6 @@ std::vector<Pin> oldest_first(const PinSizes& pins) {
   std::ranges::sort(sorted, {}, [](const Pin& pin) { return std::tie(pin.id.from, pin.id.to, pin.id.job_hash); });
   return sorted;
 }
-
-std::vector<Pin> newest_first(const std::vector<PeerShelf>& peers) {
-  PinSizes all;
-  for (const PeerShelf& peer : peers) {
-    all.insert(peer.shelf.pins().begin(), peer.shelf.pins().end());
-    all.insert(peer.leaving.begin(), peer.leaving.end());
-  }
-  std::vector<Pin> pins = oldest_first(all);
-  std::ranges::reverse(pins);
-  return pins;
-}
-
-std::vector<Pin> by_rank(std::vector<Pin> pins) {
-  PinSizes depths;
-  std::map<std::uint64_t, std::uint64_t> job_bytes;
-  for (const Pin& pin : pins) depths[pin.id] = job_bytes[pin.id.job_hash] += pin.bytes;
-  std::ranges::stable_sort(pins, {}, [&](const Pin& pin) { return depths.at(pin.id); });
-  return pins;
-}
-
-// Unless it would evict one of those.
-bool put_sparing(PinShelf& shelf, const Pin& pin, const std::set<PinId>& spared) {
-  const std::vector<PinId> victims = shelf.surplus(pin);
-  if (std::ranges::any_of(victims, [&](const PinId& id) { return spared.contains(id); })) return false;
-  for (const PinId& id : victims) shelf.remove(id);
-  shelf.put(pin);
-  return true;
-}
-
-}  // namespace
 
 PinId PinId::of(const std::string& job, Windows windows) { return {hash(job), windows.from, windows.to}; }
 
@@ -101,53 +66,6 @@ std::vector<PinId> PinShelf::surplus(const std::optional<Pin>& added) const {
 
 bool PinShelf::would_keep(const Pin& pin) const {
   return pin.bytes <= budget_bytes_ && std::ranges::count(surplus(pin), pin.id) == 0;
-}
-
-std::vector<PinCopy> plan_pin_copies(std::vector<PeerShelf> peers, const cluster::Redundancy& redundancy,
-                                     bool is_away) {
-  std::vector<PinCopy> plan;
-  std::set<std::pair<const PeerShelf*, std::uint64_t>> full;  // peers with no room for a job's older pins
-  std::set<PinId> so_far;
-  const std::vector<Pin> pins = newest_first(peers);
-  PinSizes later_bytes;
-  for (std::uint64_t bytes = 0; const Pin& pin : pins) later_bytes[pin.id] = std::exchange(bytes, bytes + pin.bytes);
-  const auto may_evict = [&](const Pin& pin, const PinShelf& shelf) {
-    return !is_away || later_bytes.at(pin.id) <= shelf.budget_bytes() / kPartForLatestPins;
-  };
-  for (const Pin& pin : by_rank(pins)) {
-    so_far.insert(pin.id);
-    std::vector<PeerShelf*> sources, targets;
-    std::vector<std::string> keepers;
-    for (PeerShelf& peer : peers) {
-      if (peer.can_give(pin.id)) sources.push_back(&peer);
-      if (!peer.staying) continue;
-      if (peer.shelf.covers(pin.id)) {
-        keepers.push_back(peer.peer);
-      } else if (may_evict(pin, peer.shelf) ? pin.bytes <= peer.shelf.budget_bytes()
-                                            : peer.shelf.has_room_for(pin.bytes)) {
-        targets.push_back(&peer);
-      }
-    }
-    std::ranges::sort(targets, {},
-                      [&](const PeerShelf* peer) { return hash(peer->peer, pin.id.job_hash + pin.id.from); });
-    const auto offer = [&](PeerShelf& target) {
-      if (sources.empty() || std::ranges::count(keepers, target.peer) > 0) return;
-      if (full.contains({&target, pin.id.job_hash}) || !put_sparing(target.shelf, pin, so_far)) {
-        full.emplace(&target, pin.id.job_hash);
-        return;
-      }
-      plan.push_back({pin, sources[keepers.size() % sources.size()]->peer, target.peer});
-      keepers.push_back(target.peer);
-    };
-    for (PeerShelf* target : targets) {
-      if (!redundancy.enough(keepers) && redundancy.adds(keepers, target->peer)) offer(*target);
-    }
-    // If no other zone has room, a copy in the same one still outlasts a disk.
-    for (PeerShelf* target : targets) {
-      if (std::ssize(keepers) < redundancy.copies()) offer(*target);
-    }
-  }
-  return plan;
 }
 
 }  // namespace holdup::api

@@ -1,4 +1,4 @@
-// Which pinned bundles a peer has, which it would evict, and which must be copied between peers. No I/O.
+// Which pinned bundles a peer has, and which it would evict. No I/O.
 #pragma once
 
 #include <map>
@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "api/windows.hpp"
-#include "cluster/redundancy.hpp"
 
 namespace holdup::api {
 
@@ -29,6 +28,8 @@ struct Pin {
 };
 
 using PinSizes = std::map<PinId, std::uint64_t>;  // in bytes
+
+std::vector<Pin> oldest_first(const PinSizes& pins);
 
 class PinShelf {
  public:
@@ -59,20 +60,9 @@ struct PeerShelf {
   PinShelf shelf;
   bool staying = true;  // not draining
   PinSizes leaving;     // they have made way for others, and count as no copy, but can still be copied from
+  PinSizes lent;        // they have lent their room to an absent peer's pins, and are to have it back
 
   bool can_give(const PinId& id) const { return shelf.pins().contains(id) || leaving.contains(id); }
 };
-
-struct PinCopy {
-  Pin pin;
-  std::string source, target;
-};
-
-// The copies that would put every pin on enough peers that stay, as far as those peers' quotas would keep it. Pins rank
-// by their bytes and those of their job's later ones, and a copy evicts only what ranks after it, so that copying comes
-// to an end. Peers that see the same shelves make the same plan. While a peer `is_away`, its copies may
-// yet come back, so only the latest pins evict any: the newest, and those within a sixteenth of the quota.
-std::vector<PinCopy> plan_pin_copies(std::vector<PeerShelf> peers, const cluster::Redundancy& redundancy = {},
-                                     bool is_away = false);
 
 }  // namespace holdup::api

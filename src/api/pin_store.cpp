@@ -85,6 +85,7 @@ void PinStore::add(PinId id, const std::function<void(const traces::ByteSink&)>&
   const std::scoped_lock lock(mutex_);
   shelf_.put(pin);
   leaving_.erase(id);
+  lent_.erase(id);
   if (aside_.erase(id) + leaving_aside_.erase(id) != 0) disk_->remove(aside_name(id));
 }
 
@@ -94,9 +95,34 @@ void PinStore::make_room(const std::optional<Pin>& added) {
   for (const auto& [id, bytes] : aside_) all.put({id, bytes});
   for (const PinId& id : all.surplus(added)) {
     if (aside_.erase(id) != 0) leaving_aside_.insert(id);
-    if (shelf_.pins().contains(id)) leaving_[id] = shelf_.pins().at(id);
-    shelf_.remove(id);
+    take_off_shelf(id);
   }
+}
+
+void PinStore::let_go(std::span<const PinId> ids, bool lent) {
+  const std::scoped_lock lock(mutex_);
+  for (const PinId& id : ids) {
+    take_off_shelf(id);
+    if (lent && leaving_.contains(id)) lent_[id] = leaving_.at(id);
+  }
+}
+
+void PinStore::keep(std::span<const PinId> ids) {
+  const std::scoped_lock lock(mutex_);
+  for (const PinId& id : ids) {
+    if (const auto pin = leaving_.extract(id)) shelf_.put({id, pin.mapped()});
+    lent_.erase(id);
+  }
+}
+
+void PinStore::forget_lent() {
+  const std::scoped_lock lock(mutex_);
+  lent_.clear();
+}
+
+void PinStore::take_off_shelf(const PinId& id) {
+  if (shelf_.pins().contains(id)) leaving_[id] = shelf_.pins().at(id);
+  shelf_.remove(id);
 }
 
 void PinStore::erase(PinId id) {
@@ -163,7 +189,7 @@ PinShelf PinStore::shelf() const {
 
 PeerShelf PinStore::stock() const {
   const std::scoped_lock lock(mutex_);
-  return {.shelf = shelf_, .leaving = leaving_};
+  return {.shelf = shelf_, .leaving = leaving_, .lent = lent_};
 }
 
 std::vector<PinId> PinStore::leaving() const {

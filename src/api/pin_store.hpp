@@ -28,7 +28,7 @@ class PinReader {
 // The quota deletes nothing. A pin that has to make way is `leaving`: it no longer counts, but its file stays and can
 // be copied, until the peer has had it retired and calls `erase`.
 //
-// Thread-safe, but one thread at a time may `add`, `erase` and `reexamine`.
+// Thread-safe, but one thread at a time may `add`, `let_go`, `keep`, `erase` and `reexamine`.
 class PinStore {
  public:
   struct Usage {
@@ -46,6 +46,11 @@ class PinStore {
   // Keeps what `write` gives its sink, and then the shelf's surplus is leaving. Unless the disk is nearly full, a
   // bundle that fails displaces nothing. Throws Error, and keeps nothing, if it does not fit.
   void add(PinId id, const std::function<void(const traces::ByteSink&)>& write);
+  // Those pins are then leaving, whatever the quota says, and `keep` undoes that. If `lent`, they are listed as such
+  // until they are added again, or `forget_lent` is called.
+  void let_go(std::span<const PinId> ids, bool lent);
+  void keep(std::span<const PinId> ids);
+  void forget_lent();
   std::vector<Bundle> list(const std::string& job) const;  // oldest first
   // Null if there is no such bundle. The file stays readable if it is erased.
   std::shared_ptr<store::File> open(PinId id) const;
@@ -64,13 +69,14 @@ class PinStore {
 
  private:
   void make_room(const std::optional<Pin>& added);
+  void take_off_shelf(const PinId& id);  // under the mutex
   bool take_back(PinId id);
 
   const std::unique_ptr<store::Disk> disk_;
   const std::uint64_t budget_bytes_;
   mutable std::mutex mutex_;
   PinShelf shelf_;
-  PinSizes aside_, leaving_;
+  PinSizes aside_, leaving_, lent_;
   std::set<PinId> leaving_aside_;
   std::uint64_t damaged_ = 0;
 };

@@ -327,24 +327,26 @@ std::string Pinner::list_shelves(const peer::Status& status, const std::stop_tok
 
 bool Pinner::copy_missing(const peer::Status& status, Copying copying, const std::stop_token& stop) {
   std::string failure = list_shelves(status, stop);
-  std::vector<PinCopy> plan = failure.empty() ? plan_pin_copies(shelves_, status.redundancy) : std::vector<PinCopy>();
-  const bool doubled = plan.empty();
-  // A drain cannot end until every pin has its copies.
-  if (!doubled && !std::ranges::all_of(status.peers, &peer::PeerState::live) &&
-      std::ranges::none_of(status.peers, &peer::PeerState::draining))
-    plan = plan_pin_copies(shelves_, status.redundancy, /*is_away=*/true);
   const bool all_listed = failure.empty() && !stop.stop_requested();
+  std::vector<PinCopy> plan = all_listed ? plan_pin_copies(shelves_, status.redundancy) : std::vector<PinCopy>();
+  bool doubled = plan.empty();
+  if (std::ranges::all_of(status.peers, &peer::PeerState::live)) {
+    if (doubled && all_listed) store_.forget_lent();
+  } else {
+    plan = plan_pin_copies(shelves_, status.redundancy, /*is_away=*/true);
+    // A drain ends with as many copies as there is room for.
+    doubled |= plan.empty() && !shelves_.front().staying;
+  }
+  retire_leaving(all_listed, plan);
   const Clock::time_point deadline = Clock::now() + kCopyTurn;
   for (const PinCopy& copy : plan) {
     // Its other keeper may still be writing it, and a third copy would evict a pin for nothing.
     if (copying == Copying::all_but_the_latest && std::abs(report_age(copy.pin.id.to, status.time)) < kKeepersTake)
       continue;
-    if (copying == Copying::nothing || copy.target != status.self || Clock::now() > deadline ||
-        !store_.shelf().would_keep(copy.pin))
-      continue;
+    if (copying == Copying::nothing || copy.target != status.self || Clock::now() > deadline) continue;
+    if (!make_way(copy, stop)) continue;
     if (std::string reason = make_copy(copy, stop); !reason.empty()) failure = std::move(reason);
   }
-  retire_leaving(all_listed, status.redundancy);
   for (const PinId& id : store_.aside()) {
     const auto has_it = [&](const PeerShelf& each) { return each.shelf.covers(id); };
     if (Clock::now() < set_aside_at_ + kLostAfter && std::ranges::none_of(shelves_, has_it))
@@ -355,14 +357,27 @@ bool Pinner::copy_missing(const peer::Status& status, Copying copying, const std
   return doubled && failure.empty() && !stop.stop_requested();
 }
 
-void Pinner::retire_leaving(bool all_listed, const cluster::Redundancy& redundancy) try {
+bool Pinner::make_way(const PinCopy& copy, const std::stop_token& stop) {
+  // The plan may have counted on room that an earlier copy was to free.
+  if (!copy.suits(store_.shelf())) return false;
+  if (copy.displaces.empty()) return true;
+  store_.let_go(copy.displaces, copy.borrows);
+  std::vector<PeerShelf> expected = shelves_;
+  expected.front().shelf = store_.shelf();
+  // Of two peers that let go and then look, at least one sees that the other has.
+  list_shelves(backend_.status(), stop);
+  const bool is_safe = std::ranges::all_of(copy.displaces, [&](const PinId& id) {
+    return keepers_of(id, shelves_).size() >= std::max<std::size_t>(keepers_of(id, expected).size(), 1);
+  });
+  if (!is_safe) store_.keep(copy.displaces);
+  shelves_.front().shelf = store_.shelf();
+  return is_safe;
+}
+
+void Pinner::retire_leaving(bool all_listed, const std::vector<PinCopy>& plan) try {
   const std::vector<PinId> leaving = store_.leaving();
   std::erase_if(leaving_since_, [&](const auto& each) { return std::ranges::count(leaving, each.first) == 0; });
   if (leaving.empty()) return;
-  PeerShelf own = store_.stock();
-  shelves_.front().shelf = std::move(own.shelf);
-  shelves_.front().leaving = std::move(own.leaving);
-  const std::vector<PinCopy> plan = plan_pin_copies(shelves_, redundancy);
   const auto wanted = [&](const PinId& id) {
     return !all_listed || std::ranges::count(plan, id, [](const PinCopy& copy) { return copy.pin.id; }) > 0;
   };

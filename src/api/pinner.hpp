@@ -7,6 +7,7 @@
 #include "api/backend.hpp"
 #include "api/bundles.hpp"
 #include "api/index.hpp"
+#include "api/pin_plan.hpp"
 #include "api/pin_store.hpp"
 #include "traces/bundle.hpp"
 #include "wire/credentials.hpp"
@@ -23,7 +24,7 @@ namespace holdup::api {
 // have copied it, or would not keep it, and the ledger has retired it.
 //
 // A needless copy would evict a pin for good. So a peer that comes late to an onset, as after a restart, first looks at
-// the others' shelves, and while a peer is away, its older pins are copied only into free room.
+// the others' shelves.
 class Pinner {
  public:
   Pinner(Backend& backend, Index& index, PinStore& store, std::optional<wire::Credentials> credentials);
@@ -77,7 +78,9 @@ class Pinner {
   // Makes some of this peer's share of the missing copies. Returns whether none was missing anywhere.
   bool copy_missing(const peer::Status& status, Copying copying, const std::stop_token& stop);
   // Deletes the pins that are leaving, but for those that another peer may still be about to copy.
-  void retire_leaving(bool all_listed, const cluster::Redundancy& redundancy);
+  void retire_leaving(bool all_listed, const std::vector<PinCopy>& plan);
+  // Lets go of the copies that it displaces, unless another peer has just let go of its own. Returns whether it has.
+  bool make_way(const PinCopy& copy, const std::stop_token& stop);
   // From any peer whose copy is sound. Returns why it could not.
   std::string make_copy(const PinCopy& copy, const std::stop_token& stop);
   // Returns what was kept, and how long that took, in words.

@@ -36,6 +36,7 @@ PeerShelf list_shelf(const Client& peer) {
   PeerShelf stock{.shelf = PinShelf(answer.at("budget_bytes").get<std::uint64_t>())};
   for (const Json& pin : answer.at("pins")) stock.shelf.put({PinId::parse(pin.at("name")).value(), pin.at("bytes")});
   for (const Json& pin : answer.at("leaving")) stock.leaving[PinId::parse(pin.at("name")).value()] = pin.at("bytes");
+  for (const Json& pin : answer.at("lent")) stock.lent[PinId::parse(pin.at("name")).value()] = pin.at("bytes");
   return stock;
 }
 

@@ -5,6 +5,7 @@
 #include <fstream>
 #include <random>
 
+#include "analysis/open_bugs.hpp"
 #include "api/fixture.hpp"
 #include "api/pinner.hpp"
 
@@ -185,16 +186,30 @@ TEST(PinCopies, NothingIsCopiedOnlyToBeEvicted) {
               ElementsAre("3 to b"));
 }
 
+void put_evicting(PinShelf& shelf, const Pin& pin) {
+  for (const PinId& id : shelf.surplus(pin)) shelf.remove(id);
+  shelf.put(pin);
+}
+
 // As the peers do, each by itself. Returns how many rounds had copies to make.
-int copy_until_done(std::vector<PeerShelf>& peers, int most_rounds) {
+int copy_until_done(std::vector<PeerShelf>& peers, int most_rounds, bool is_away = false) {
   int rounds = 0;
-  for (std::vector<PinCopy> plan; rounds < most_rounds && !(plan = plan_pin_copies(peers)).empty(); ++rounds) {
+  for (std::vector<PinCopy> plan; rounds < most_rounds && !(plan = plan_pin_copies(peers, {}, is_away)).empty();
+       ++rounds) {
     for (const PinCopy& copy : plan) {
-      PinShelf& shelf = std::ranges::find(peers, copy.target, &PeerShelf::peer)->shelf;
-      if (!shelf.would_keep(copy.pin)) continue;
-      for (const PinId& id : shelf.surplus(copy.pin)) shelf.remove(id);
-      shelf.put(copy.pin);
+      PeerShelf& target = *std::ranges::find(peers, copy.target, &PeerShelf::peer);
+      PinShelf& shelf = target.shelf;
+      if (!copy.suits(shelf)) continue;
+      for (const PinId& id : copy.displaces) {
+        if (copy.borrows) target.lent[id] = shelf.pins().at(id);
+        shelf.remove(id);
+      }
+      put_evicting(shelf, copy.pin);
+      target.lent.erase(copy.pin.id);
     }
+  }
+  for (PeerShelf& peer : peers) {
+    if (!is_away) peer.lent.clear();
   }
   return rounds;
 }
@@ -206,11 +221,7 @@ TEST(PinCopies, PinsOfSeveralJobsDoNotChaseEachOtherRoundFullShelves) {
   for (WindowId window = 1; window < 2000; ++window) {
     const Pin pin{PinId::of(std::to_string(random() % 6), {window, window}), 60 + random() % 80};
     const std::size_t left_out = random() % 3;
-    for (const std::size_t keeper : {left_out + 1, left_out + 2}) {
-      PinShelf& shelf = peers[keeper % 3].shelf;
-      for (const PinId& id : shelf.surplus(pin)) shelf.remove(id);
-      shelf.put(pin);
-    }
+    for (const std::size_t keeper : {left_out + 1, left_out + 2}) put_evicting(peers[keeper % 3].shelf, pin);
     ASSERT_LE(copy_until_done(peers, 100), 3) << window;
   }
 }
@@ -478,11 +489,89 @@ TEST_F(AgedOut, ADrainOntoFullShelvesEndsBesideADeadPeer) {
   EXPECT_TRUE(eventually([&] { return heir.backend.pins_doubled == 7; }));
 }
 
-TEST(PinCopies, OnlyTheLatestEvictAnyWhileAPeerIsAway) {
-  const std::vector peers{shelf_of("a", {{1, 1}, {2, 2}}, true, 200), shelf_of("b", {{1, 1}, {3, 3}}, true, 200)};
-  EXPECT_EQ(plan_pin_copies(peers).size(), 2);
+TEST(PinCopies, ASpareCopyMakesWayWhileAPeerIsAway) {
+  std::vector peers{shelf_of("a", {{1, 1}, {2, 2}}, true, 200), shelf_of("b", {{2, 2}, {3, 3}}, true, 200)};
   const std::vector<PinCopy> plan = plan_pin_copies(peers, {}, /*is_away=*/true);
-  EXPECT_TRUE(plan.size() == 1 && plan[0].pin.id.from == 3);
+  ASSERT_TRUE(plan.size() == 1 && plan[0].pin.id.from == 3 && !plan[0].evicts);
+  EXPECT_THAT(plan[0].displaces, ElementsAre(PinId::of("j", {2, 2})));
+  peers[1] = shelf_of("b", {{3, 3}, {4, 4}}, true, 200);
+  EXPECT_EQ(plan_pin_copies(peers).size(), 2);
+  const std::vector<PinCopy> without_spares = plan_pin_copies(peers, {}, /*is_away=*/true);
+  EXPECT_TRUE(without_spares.size() == 1 && without_spares[0].pin.id.from == 4) << "only the newest may evict";
+}
+
+std::set<PinId> kept_by(const std::vector<PeerShelf>& peers) {
+  std::set<PinId> ids;
+  for (const PeerShelf& peer : peers) {
+    for (const auto& [id, bytes] : peer.shelf.pins()) {
+      if (peer.staying) ids.insert(id);
+    }
+  }
+  return ids;
+}
+
+// Fills four to six shelves with the pins of one to five jobs. The last peer is then away for a while.
+struct Absence {
+  Absence(unsigned seed, bool first_drains, unsigned spread_bytes) {
+    std::mt19937 random(seed);
+    while (peers.size() < 4 + seed % 3) peers.push_back(shelf_of(std::to_string(peers.size()), {}, true, 1500));
+    for (WindowId window = 1; window < 60; ++window) {
+      const PinId id = PinId::of(std::to_string(random() % (1 + seed % 5)), {window, window});
+      const Pin pin{id, 100 - spread_bytes / 2 + random() % (spread_bytes + 1)};
+      const std::size_t one = random() % peers.size(), other = one + 1 + random() % (peers.size() - 1);
+      for (const std::size_t keeper : {one, other}) put_evicting(peers[keeper % peers.size()].shelf, pin);
+    }
+    peers.front().staying = !first_drains;
+    settle(false);
+    const std::set<PinId> before = kept_by(peers);
+    const PeerShelf away = peers.back();
+    peers.pop_back();
+    settle(true);
+    peers.push_back(away);
+    kept_meanwhile = std::ranges::includes(kept_by(peers), before);
+    settle(false);
+    kept_afterwards = std::ranges::includes(kept_by(peers), before);
+  }
+  void settle(bool is_away) { EXPECT_LT(copy_until_done(peers, 20, is_away), 20); }
+
+  std::vector<PeerShelf> peers;
+  bool kept_meanwhile = false, kept_afterwards = false;  // every pin
+};
+
+TEST(PinCopies, AnAbsenceCostsNoPin) {
+  for (unsigned seed = 0; seed < 60; ++seed) EXPECT_TRUE(Absence(seed, false, 0).kept_afterwards) << seed;
+}
+
+TEST(PinCopies, NoPinGoesWhileAPeerIsAwayBesideADrainedOne) {
+  for (unsigned seed = 0; seed < 60; ++seed) EXPECT_TRUE(Absence(seed, true, 80).kept_meanwhile) << seed;
+}
+
+TEST(PinCopies, ShelvesThatAreRepackedAfterAnAbsenceKeepTheirLastPins) {
+  unsigned seed = 0;
+  while (seed < 500 && Absence(seed, true, 80).kept_afterwards) ++seed;
+  EXPECT_OPEN_BUG(406, seed, 500);
+}
+
+TEST_F(AgedOut, AThirdCopyMakesWayBeforeAnyPinsLast) {
+  TestPeer first{2 * while_held.size()}, second{2 * while_held.size()}, third{while_held.size()};
+  const auto stock = [&](TestPeer& peer, const std::vector<WindowId>& windows) {
+    peer.restart([&] {
+      for (const WindowId window : windows)
+        std::ofstream(peer.directory.path() / "incidents" / "bundles" / PinId::of("j", {window, window}).file_name())
+            << while_held;
+    });
+  };
+  stock(first, {22, 23});
+  stock(second, {21, 23});
+  stock(third, {23});
+  introduce_all({&first, &second, &third});
+  std::multiset<WindowId> held;
+  for (TestPeer* peer : {&first, &second, &third}) {
+    ASSERT_TRUE(eventually([&] { return peer->backend.pins_doubled == 7; }));
+    const Json listed = peer->json("/api/v1/pins");
+    for (const Json& pin : listed["pins"]) held.insert(PinId::parse(pin["name"])->from);
+  }
+  EXPECT_THAT(held, ElementsAre(21, 22, 22, 23, 23));
 }
 
 TEST(Pinner, AWidePinIsCopiedToAKeeperThatWroteANarrowOne) {
