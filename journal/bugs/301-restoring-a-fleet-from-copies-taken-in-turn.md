@@ -8,6 +8,15 @@
 moves the later reports to `superseded-v1-...`, and joins. Doing so unasked was rejected, as it would hide a ledger that has lost writes by accident.
 A peer with no zone that is given up while it runs now counts again without a restart.
 
-**What is left.** Reports that were published after the ledger's latest copy are kept on the disk but not served, since the ledger publishes those windows again.
+## The rest: later reports were set aside
 
-**Tests.** `FleetHistory.IsRestoredFromCopiesThatWereTakenInTurn`. `test_peers_that_were_copied_after_the_members_keep_their_events` now deletes nothing.
+Reports that were published after the ledger's copy stayed on the disk but were not served, and their windows got `silent` reports instead.
+
+**Fix.** A peer that finds the ledger behind its own reports, and on the same chain, makes its last report the job's last in one transaction. The others fetch those in between. A job that the ledger never knew is entered as closed.
+That needs no operator, as it loses nothing and must happen before the windows are sealed again. The peer logs a warning. Only a real fork is still refused.
+
+**Cost.** The first window afterwards looks back at no earlier one. A ledger that has lost writes by accident is now mended in this way too, where it was refused.
+
+**What is left.** A peer that starts after the others have published those windows again still sets its own aside. A fleet's last reports that a copy has only among its proposals are not taken.
+
+**Tests.** `CopiesInTurn.*`, and `test_peers_that_were_copied_after_the_members_keep_their_events_and_reports`. Their earlier forms demanded the refusal and the loss of those reports.

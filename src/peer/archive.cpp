@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "peer/fork.hpp"
 #include "replication/retire.hpp"
 
 namespace holdup::peer {
@@ -12,18 +11,13 @@ namespace {
 
 using cluster::kListedJobs;
 using cluster::kRecallReports;
-using cluster::kRecallTimeout;
 
-constexpr std::size_t kRecallBytes = 4 * kMiB;
 constexpr Nanos kRetryPause = 250 * kMillisecond;
 // Past these its reports are stale, and the ledger must not keep them for it.
 constexpr Nanos kLongestSync = 5 * kSecond, kLongestRound = 20 * kSecond;
 // A round begins to recall no further job once it has this much.
 constexpr std::size_t kRoundBytes = 16 * kMiB;
-// Deferred reports wait the longer, the more jobs have some. They are then synced a few jobs at a time, and all by the
-// last of these.
-constexpr Nanos kDeferPerJob = 20 * kMillisecond, kLongestDeferral = 8 * kSecond, kFlushBy = 12 * kSecond;
-constexpr std::size_t kFlushesInARound = 16, kSearchesAtOnce = 64;
+constexpr std::size_t kSearchesAtOnce = 64;
 constexpr Nanos kFleetRoundEvery = 25 * kMillisecond;
 
 // Adds the ledger's reports that follow on from `last`. Returns whether there are any.
@@ -38,17 +32,13 @@ WindowId window_in(const std::map<std::string, WindowId>& windows, const std::st
   return windows.contains(job) ? windows.at(job) : 0;
 }
 
-cluster::Ref<cluster::Receipt> receipt_of(store::Published report) {
-  return std::make_shared<cluster::Stored<cluster::Receipt>>(cluster::Stored<cluster::Receipt>{{std::move(report)}});
-}
-
 }  // namespace
 
 Archive::Archive(cluster::Context& context, store::ReportStore& store, cluster::Bodies& bodies)
     : context_(context), store_(store), bodies_(bodies) {
   context.router.on<cluster::Recall>([this](cluster::Recall request) { return recall(std::move(request)); });
   context.mirror.on_change([this, checked = false]() mutable {
-    if (!std::exchange(checked, true)) check_ledger();
+    if (!std::exchange(checked, true)) disputes_.check_ledger();
     note_change();
   });
   scope_.spawn(keep_up());
@@ -56,38 +46,13 @@ Archive::Archive(cluster::Context& context, store::ReportStore& store, cluster::
 }
 
 wire::Task<cluster::Recall::Reply> Archive::recall(cluster::Recall request) {
-  if (!context_.mirror.refusal().empty() || !disputed_.empty())
+  if (!context_.mirror.refusal().empty() || disputes_.any())
     throw Error("this peer's reports are of another history than the ledger's");
   if (context_.mirror.is_foreign(request.home)) throw Error("this peer's reports are of another ledger");
   if (store_.blind()) throw Error("this peer cannot tell which reports it has");
   const cluster::Health& health = context_.roll.own_health();
   const ledger::Revision archived = health.current ? health.archived : 0;
-  const cluster::Recall::Reply blank{.archived = archived, .emptied = emptied_};
-  if (request.list) return list_jobs(std::move(request), blank);
-  return wire::offload(context_.loop, wire::Lane::disk, [&store = store_, request = std::move(request), blank] {
-    cluster::Recall::Reply reply = blank;
-    std::size_t bytes = 0;
-    const auto held = store.range(request.job);
-    const WindowId from = request.last && held ? held->last : request.after + 1;
-    for (auto& report : store.read(request.job, from, request.last ? 1 : std::min(request.limit, kRecallReports))) {
-      if (bytes > kRecallBytes) break;
-      bytes += report.compressed_report.size() + report.manifest.size();
-      reply.reports.push_back(std::move(report));
-    }
-    return reply;
-  });
-}
-
-wire::Task<cluster::Recall::Reply> Archive::list_jobs(cluster::Recall request, cluster::Recall::Reply reply) {
-  for (const store::ReportStore::Range& held : store_.jobs()) {
-    if (reply.listed.size() >= std::min(request.limit, kListedJobs)) break;
-    if (held.job <= request.job) continue;
-    for (const store::ReportStore::Range& run : store_.runs(held.job)) {
-      reply.listed.emplace_back(run.job, run.last);
-      reply.firsts.push_back(run.first);
-    }
-  }
-  co_return reply;
+  return answer_recall(context_.loop, store_, std::move(request), {.archived = archived, .emptied = emptied_});
 }
 
 void Archive::note_change() {
@@ -102,46 +67,6 @@ void Archive::note_change() {
   };
   may_lack_forgotten_ |=
       (change.snapshot && context_.ledger().expired != 0) || std::ranges::any_of(change.forgotten, missed);
-}
-
-void Archive::check_ledger() {
-  for (const store::ReportStore::Range& held : store_.jobs()) {
-    const cluster::Job* job = context_.ledger().job(held.job);
-    if (held.last > std::max(job ? job->head : 0, context_.ledger().expired)) dispute({held.job, held.last});
-  }
-}
-
-void Archive::dispute(const Lineage::Held& held) {
-  disputed_[held.job] = held.window;
-  fall_behind();
-  const auto is_accepted = [window = held.window](const cluster::LedgerState& ledger) {
-    return is_loss_accepted(ledger, window);
-  };
-  if (!context_.mirror.loaded() || is_accepted(context_.ledger())) return;
-  context_.mirror.refuse(
-      fmt::format("it lacks the report of window {} that this peer has, so it has lost writes. If it "
-                  "was restored from a backup, run `holdup admin give-up {}`",
-                  held.window, context_.self.peer),
-      is_accepted);
-}
-
-wire::Task<bool> Archive::yield_to_ledger() try {
-  for (const auto& [job, window] : std::map(disputed_)) {
-    dispute({job, window});
-    if (!context_.mirror.loaded()) break;
-    const std::optional<WindowId> shared = co_await find_fork(context_, store_, job, window);
-    if (!shared) continue;
-    const auto set_aside = [&store = store_, job = job, shared] { store.set_aside_after(job, *shared); };
-    co_await wire::offload(context_.loop, wire::Lane::disk, set_aside);
-    spdlog::warn("reports of windows {} to {} are set aside, as the ledger has lost them", *shared + 1, window);
-    lineage_.forget(job);
-    disputed_.erase(job);
-  }
-  const bool done = disputed_.empty();
-  co_return done;
-} catch (const Error& error) {
-  spdlog::debug("cannot set reports aside: {}", error.what());
-  co_return false;
 }
 
 WindowId Archive::last_saved(const std::string& job) const {
@@ -210,12 +135,12 @@ wire::Task<> Archive::keep_up() {
     while (!context_.mirror.loaded()) co_await context_.mirror.changed(kSecond);
     if (store_.blind()) {  // it cannot tell where to go on from
       while (store_.blind()) co_await wire::sleep(context_.loop, kRetryPause);
-      check_ledger();
+      disputes_.check_ledger();
       continue;
     }
-    if (!disputed_.empty()) {
-      const bool yielded = co_await yield_to_ledger();
-      if (!yielded) co_await wire::sleep(context_.loop, kRetryPause);
+    if (disputes_.any()) {
+      const bool settled = co_await disputes_.settle();
+      if (!settled) co_await wire::sleep(context_.loop, kRetryPause);
       continue;
     }
     if (std::exchange(may_lack_forgotten_, false)) {
@@ -246,7 +171,7 @@ wire::Task<> Archive::keep_up() {
     if (saved && found) {
       for (const auto& receipt : round.receipts) bodies_.own().release(receipt->digest);
     }
-    if (saved) saved = co_await flush();
+    if (saved) saved = co_await deferrals_.flush();
     syncing_since_.reset();
     // After a long round, later reports are waiting.
     const bool prompt = !std::exchange(stalled_, false) && context_.loop.now() <= round_began_ + kLongestRound;
@@ -256,8 +181,8 @@ wire::Task<> Archive::keep_up() {
     if (saved && found) compared = revision;
     if (health.current) {
       health.refiled += std::exchange(refiles_, false) ? 1 : 0;
-      health.archived = followed_ = revision;
-      for (const auto& [job, deferral] : deferrals_) health.archived = std::min(health.archived, deferral.after);
+      followed_ = revision;
+      health.archived = deferrals_.archived(revision);
     }
     co_await retire_surplus();
     if (stuck || !saved) {
@@ -274,7 +199,8 @@ wire::Task<bool> Archive::recall_missing(Round& round) {
   std::size_t bytes = 0;
   const auto recall_job = [&](std::string name, WindowId head) -> wire::Task<bool> {
     if (bytes > kRoundBytes) co_return false;
-    Receipts receipts = co_await recall_next(name);
+    const Lack lack{name, last_held(name), store_.range(name).has_value(), emptied_};
+    Receipts receipts = co_await recall_next(context_, bodies_, lack);
     if (receipts.empty()) co_return false;
     if (const cluster::Job* job = context_.ledger().job(name)) add_following(*job, receipts.back()->window, receipts);
     for (const auto& receipt : receipts) bytes += receipt->compressed_report.size();
@@ -329,85 +255,6 @@ wire::Task<bool> Archive::find_bodies(Round& round) {
   co_return got_all;
 }
 
-wire::Task<Archive::Receipts> Archive::recall_next(std::string job) {
-  using Replies = cluster::Replies<cluster::Recall>;
-  const WindowId last = last_held(job);
-  std::set<wire::Address> others = cluster::keepers(context_);
-  others.erase(context_.self.peer);
-  const cluster::Job* asked = context_.ledger().job(job);
-  if (asked == nullptr || asked->reports.empty()) co_return Receipts();
-  const ledger::Revision later = asked->reports.begin()->second->revision;
-  const auto settled = [&](const Replies& replies) {
-    return replies.size() == others.size() || std::ranges::any_of(replies, [&](const auto& reply) {
-             return !reply.second.reports.empty() && reply.second.reports.front().previous <= last;
-           });
-  };
-  // What a silent peer has can be put in its place later. So it is enough to hear one of the peers that any report was
-  // on or, with none held, a keeper that has saved later reports. (One that is cut off may feel current and have seen
-  // none.)
-  const auto conclusive = [&](const Replies& replies) {
-    std::set<wire::Address> witnesses;
-    if (!emptied_) witnesses.insert(context_.self.peer);
-    for (const auto& [peer, reply] : replies) {
-      if (!reply.emptied) witnesses.insert(peer);
-    }
-    const auto saved_later = [&](const auto& reply) {
-      return reply.second.archived >= later && context_.ledger().keeping->serves(reply.first, job);
-    };
-    return settled(replies) || !cluster::could_be_elsewhere(context_, job, witnesses) ||
-           (!store_.range(job) && std::ranges::any_of(replies, saved_later));
-  };
-  const auto enough = [&](const Replies& replies) {
-    const auto worth_awaiting = [&](const wire::Address& peer) {
-      const auto health = context_.roll.health(peer);
-      return !replies.contains(peer) && (health ? health->current : context_.roll.silent_for(peer) < kRecallTimeout);
-    };
-    return settled(replies) || (conclusive(replies) && std::ranges::none_of(others, worth_awaiting));
-  };
-  cluster::Recall request{{}, job, last, 1};
-  const Replies firsts = co_await cluster::recall(context_, others, request, kRecallTimeout, enough);
-  const cluster::Job* known = context_.ledger().job(job);
-  Receipts reports;
-  if (!conclusive(firsts) || !known || known->reports.empty()) co_return reports;
-
-  cluster::Ref<cluster::Receipt> earliest = known->reports.begin()->second;
-  wire::Address source;
-  for (const auto& [peer, reply] : firsts) {
-    if (reply.reports.empty() || reply.reports.front().window >= earliest->window) continue;
-    earliest = receipt_of(reply.reports.front());
-    source = peer;
-  }
-  const WindowId head = known->head;
-  reports.push_back(earliest);
-  if (!source.empty()) {
-    request.limit = kRecallReports;
-    auto reply = co_await cluster::recall(context_, source, request);
-    if (reply) {
-      reports.clear();
-      for (store::Published& report : reply->reports) reports.push_back(receipt_of(std::move(report)));
-    }
-  }
-  std::erase_if(reports, [&](const auto& report) { return report->window > head; });
-  if (reports.empty() || reports.front()->previous <= last) co_return reports;
-  const std::optional<Receipts> unfiled = co_await unfiled_before(reports.front());
-  if (!unfiled) co_return Receipts();
-  reports.insert(reports.begin(), unfiled->begin(), unfiled->end());
-  co_return reports;
-}
-
-wire::Task<std::optional<Archive::Receipts>> Archive::unfiled_before(cluster::Ref<cluster::Receipt> next) {
-  std::vector<store::Proposal> proposals = bodies_.own().of(next->job);
-  std::erase_if(proposals, [&, last = last_held(next->job)](const store::Proposal& each) {
-    return each.window <= last || each.window > next->previous;
-  });
-  Receipts unfiled;
-  if (proposals.empty()) co_return unfiled;
-  const cluster::Bodies::Found found = co_await bodies_.find(next);
-  if (!found.report && !found.lost) co_return std::nullopt;
-  std::ranges::transform(committed_among(proposals, found.report.get()), std::back_inserter(unfiled), receipt_of);
-  co_return unfiled;
-}
-
 wire::Task<bool> Archive::recover_forgotten() {
   cluster::Recall request{.limit = kListedJobs, .list = true};
   for (;;) {
@@ -451,36 +298,6 @@ wire::Task<bool> Archive::recover(std::string job, cluster::Holding source) {
   co_return true;
 }
 
-bool Archive::defer(store::Published& report) {
-  const std::string job = report.job;
-  const std::size_t bytes = report.compressed_report.size() + report.manifest.size();
-  if (deferred_bytes_ > context_.memory.copies || !store_.defer(report)) return false;
-  deferrals_.try_emplace(job, Deferral{context_.loop.now(), followed_}).first->second.bytes += bytes;
-  deferred_bytes_ += bytes;
-  return true;
-}
-
-wire::Task<bool> Archive::flush() try {
-  std::vector<std::string> due;
-  const bool is_tight = deferred_bytes_ > context_.memory.copies / 2;
-  const Nanos now = context_.loop.now();
-  const Nanos deferral_time = std::min(kDeferPerJob * std::ssize(deferrals_), kLongestDeferral);
-  for (const auto& [job, deferral] : deferrals_) {
-    const bool is_large = is_tight && deferral.bytes * deferrals_.size() >= deferred_bytes_;
-    const Nanos waited = now - deferral.since;
-    if (waited >= kFlushBy || ((waited >= deferral_time || is_large) && due.size() < kFlushesInARound))
-      due.push_back(job);
-  }
-  if (due.empty()) co_return true;
-  const auto sync = [&store = store_, due] { store.flush(due); };
-  co_await wire::offload(context_.loop, wire::Lane::disk, sync);
-  for (const std::string& job : due) deferred_bytes_ -= deferrals_.extract(job).mapped().bytes;
-  co_return true;
-} catch (const Error& error) {
-  if (context_.roll.own_health().current) spdlog::error("cannot save reports: {}", error.what());
-  co_return false;
-}
-
 wire::Task<bool> Archive::save(std::vector<store::Published> reports, const std::set<std::string>* urgent) {
   if (reports.empty()) co_return true;
   try {
@@ -489,11 +306,12 @@ wire::Task<bool> Archive::save(std::vector<store::Published> reports, const std:
       return lineage.contradicted(*shared, expired);
     };
     if (const auto held = co_await wire::offload(context_.loop, wire::Lane::disk, compare)) {
-      dispute(*held);
+      disputes_.raise(*held);
       co_return false;
     }
     for (store::Published& report : std::exchange(*shared, {})) {
-      if (urgent == nullptr || urgent->contains(report.job) || !defer(report)) shared->push_back(std::move(report));
+      if (urgent == nullptr || urgent->contains(report.job) || !deferrals_.defer(report, followed_))
+        shared->push_back(std::move(report));
     }
     const auto append = [&store = store_, shared] {
       store.append(*shared);

@@ -7,14 +7,6 @@
 namespace holdup::peer {
 namespace {
 
-// The first from that window on, of which there must be one.
-wire::Task<store::Published> held_from(wire::Loop& loop, store::ReportStore& store, std::string job, WindowId window) {
-  const auto read = [&store, job, window] { return store.read(job, window, 1); };
-  std::vector<store::Published> found = co_await wire::offload(loop, wire::Lane::disk, read);
-  if (found.empty()) throw Error("a job's last report has gone");
-  co_return std::move(found.front());
-}
-
 // Whether the report is of the ledger's history. Nothing if the ledger's receipts do not reach back so far.
 std::optional<bool> by_receipts(const cluster::LedgerState& ledger, const store::Published& report) {
   const cluster::Job* job = ledger.job(report.job);
@@ -23,7 +15,7 @@ std::optional<bool> by_receipts(const cluster::LedgerState& ledger, const store:
   if (next == job->reports.end()) return false;
   const cluster::Receipt& receipt = *next->second;
   if (receipt.previous >= report.window) return std::nullopt;
-  return receipt.has_body() ? receipt.report() == report.report() : receipt.digest == hash(pack(report));
+  return is_receipt_of(receipt, report);
 }
 
 // The same, by the job's keepers that are current, as those have checked their own against the ledger's. A report that
@@ -47,6 +39,17 @@ wire::Task<std::optional<bool>> by_keepers(cluster::Context& context, store::Pub
 }
 
 }  // namespace
+
+wire::Task<store::Published> held_from(wire::Loop& loop, store::ReportStore& store, std::string job, WindowId window) {
+  const auto read = [&store, job, window] { return store.read(job, window, 1); };
+  std::vector<store::Published> found = co_await wire::offload(loop, wire::Lane::disk, read);
+  if (found.empty()) throw Error("a job's last report has gone");
+  co_return std::move(found.front());
+}
+
+bool is_receipt_of(const cluster::Receipt& receipt, const store::Published& report) {
+  return receipt.has_body() ? receipt.report() == report.report() : receipt.digest == hash(pack(report));
+}
 
 bool is_loss_accepted(const cluster::LedgerState& ledger, WindowId window) {
   return std::ranges::any_of(ledger.peers, [&](const auto& peer) { return ledger.gave_up(peer.first, window); });

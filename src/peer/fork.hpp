@@ -1,10 +1,15 @@
-// A ledger that was restored from a backup goes on from an earlier report than some peers hold. Each job's history has
+// A ledger that was restored from a backup may go on from an earlier report than some peers hold. The job's history has
 // then forked, and the ledger's branch is the one that counts.
 #pragma once
 
 #include "cluster/context.hpp"
 
 namespace holdup::peer {
+
+// The store's first report from that window on. Throws Error if there is none.
+wire::Task<store::Published> held_from(wire::Loop& loop, store::ReportStore& store, std::string job, WindowId window);
+
+bool is_receipt_of(const cluster::Receipt& receipt, const store::Published& report);
 
 // Whether an operator has given up any peer since that window, and so accepts that its report may be lost.
 bool is_loss_accepted(const cluster::LedgerState& ledger, WindowId window);

@@ -7,7 +7,7 @@ from pathlib import Path
 from local_cluster import Cluster, Peer, job_path, wait_for
 
 
-def test_peers_that_were_copied_after_the_members_keep_their_events(tmp_path: Path) -> None:
+def test_peers_that_were_copied_after_the_members_keep_their_events_and_reports(tmp_path: Path) -> None:
     def run_job(name: str, *options: str) -> None:
         cluster.run("synth", f"--job={name}", "--virtual", "--workers=4", "--rate=500", "--duration=4s", *options)
 
@@ -35,7 +35,9 @@ def test_peers_that_were_copied_after_the_members_keep_their_events(tmp_path: Pa
         history, events = cluster.reports("j"), export()
         back_up(members)
         run_job("j", "--fault=straggler:worker=1,factor=6")
-        wait_for(lambda: all(peer.reports("j", last + 1) for peer in others), "reports that the members' copies lack")
+        end = cluster.wait_for_report("j", lambda each: each["window"] > last and each["workers"][0].get("ended"))
+        wait_for(lambda: all(peer.reports("j", end["window"]) for peer in others), "reports that the members lack")
+        later = others[0].reports("j", history[-1]["window"] + 1)
         back_up(others)
 
         for peer in cluster.peers:
@@ -44,12 +46,8 @@ def test_peers_that_were_copied_after_the_members_keep_their_events(tmp_path: Pa
             shutil.rmtree(peer.directory)
             shutil.move(f"{peer.directory}.old", peer.directory)
             peer.restart()
-        for peer in others:
-            wait_for(lambda: b"it has lost writes" in peer.get("/readyz").body, "the refusal")
-        give_up = ("admin", "give-up", others[0].address, "--cluster", members[0].url)
-        wait_for(lambda: cluster.run(*give_up).returncode == 0, "the order to be taken")
         wait_healthy()
         assert export() == events
         for peer in cluster.peers:
-            assert peer.reports("j") == history
-            assert peer.get(job_path("j", "incidents")).json()["incidents"] == []
+            assert peer.reports("j")[: len(history) + len(later)] == history + later
+            assert peer.get(job_path("j", "incidents")).json()["incidents"][0]["from"] > last

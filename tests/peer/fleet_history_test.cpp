@@ -109,37 +109,86 @@ TEST_F(FleetHistory, AReportThatIsLostCostsNoneBeforeIt) {
   }
 }
 
-TEST_F(FleetHistory, IsRestoredFromCopiesThatWereTakenInTurn) {
-  std::map<wire::Address, sim::Disk::Image> copies;
-  sim::LedgerServer ledger;
-  for (auto& [address, peer] : peers) {
-    copies[address] = peer.disk.image();
-    if (address == "c") ledger = stage.ledger;
-    stage.world.run_for(7 * kSecond);
+// The ledger is copied with peer c. Only d's and e's copies know of job "new".
+class CopiesInTurn : public FleetHistory {
+ protected:
+  CopiesInTurn() {
+    std::map<wire::Address, sim::Disk::Image> copies;
+    sim::LedgerServer ledger;
+    for (auto& [address, peer] : peers) {
+      copies[address] = peer.disk.image();
+      if (address == "c") {
+        ledger = stage.ledger;
+        run_again("new");
+      }
+      stage.world.run_for(7 * kSecond);
+    }
+    sources.clear();
+    for (auto& [address, peer] : peers) peer.kill();
+    stage.world.run_for(10 * kSecond);
+    for (auto& [address, peer] : peers) peer.disk.restore(copies.at(address));
+    ledger.observer = nullptr;  // windows are published again
+    stage.ledger = ledger;
   }
-  sources.clear();
-  for (auto& [address, peer] : peers) peer.kill();
-  stage.world.run_for(10 * kSecond);
-  for (auto& [address, peer] : peers) peer.disk.restore(copies.at(address));
-  ledger.observer = nullptr;  // windows are published again
-  stage.ledger = ledger;
-  restart_all();
-  stage.world.run_for(30 * kSecond);
-  EXPECT_THAT(peers.at("e").status()->why_not_ready, testing::HasSubstr("has lost writes"));
-  give_up("e");
-  ASSERT_TRUE(within(60, [&] { return healthy(); }));
-  stage.world.run_for(90 * kSecond);  // the jobs expire
-
-  for (const JobState& job : peers.at("a").boot()->node.status().jobs) {
+  // Once its keepers agree on one chain, from the first report to the ledger's last.
+  std::vector<store::Published> history_of(const JobState& job) {
     const auto held_by = [&](const wire::Address& peer) {
       return peers.at(peer).boot()->reports.read(job.job, 0, SIZE_MAX);
     };
-    const std::vector<store::Published> held = held_by(keepers(job.job).front());
-    EXPECT_EQ(held.front().window, oracle.reports(job.job).begin()->first);
+    std::vector<store::Published> held = held_by(keepers(job.job).front());
+    EXPECT_EQ(held.at(0).window, oracle.reports(job.job).begin()->first);
     EXPECT_EQ(held.back().window, job.published);
     EXPECT_TRUE(std::ranges::adjacent_find(held, std::not_fn(follows_on)) == held.end()) << job.job;
     for (const wire::Address& peer : keepers(job.job)) EXPECT_TRUE(pack(held_by(peer)) == pack(held)) << peer;
+    return held;
   }
+};
+
+TEST_F(CopiesInTurn, RestoreEveryReportThatAnyOfThemHas) {
+  restart_all();
+  std::map<std::string, WindowId> latest;
+  for (const auto& [address, peer] : peers) {
+    for (const auto& held : peer.boot()->reports.jobs()) latest[held.job] = std::max(latest[held.job], held.last);
+  }
+  ASSERT_EQ(latest.size(), kJobs + 1);
+  ASSERT_TRUE(within(60, [&] { return healthy(); }));
+  run_again("new");
+  stage.world.run_for(15 * kSecond);
+
+  const std::vector<JobState> jobs = peers.at("a").boot()->node.status().jobs;
+  ASSERT_EQ(jobs.size(), latest.size());
+  for (const JobState& job : jobs) {
+    EXPECT_GT(job.published, window_at(stage.world.now()) - 10) << job.job;
+    for (const store::Published& report : history_of(job)) {
+      if (report.window > latest.at(job.job)) break;
+      EXPECT_TRUE(pack(report) == pack(oracle.reports(job.job).at(report.window).published)) << job.job;
+    }
+  }
+}
+
+TEST_F(CopiesInTurn, ThatStartLateSetAsideWhatWasPublishedAgain) {
+  for (const char* address : {"a", "b", "c", "d"}) peers.at(address).start();
+  stage.world.run_for(5 * kSecond);
+  give_up("e");
+  stage.world.run_for(30 * kSecond);
+  peers.at("e").start();
+  ASSERT_TRUE(within(60, [&] { return healthy(); }));
+  stage.world.run_for(90 * kSecond);  // the jobs expire
+  EXPECT_THAT(peers.at("e").disk.list(), testing::Contains(testing::StartsWith("superseded")));
+  for (const JobState& job : peers.at("a").boot()->node.status().jobs) history_of(job);
+}
+
+TEST_F(CopiesInTurn, RefuseAnotherHistoryUntilAnOperatorAcceptsIt) {
+  for (const char* address : {"a", "b", "c"}) peers.at(address).start();
+  stage.world.run_for(10 * kSecond);
+  run_again("new");
+  stage.world.run_for(15 * kSecond);
+  restart_all();
+  stage.world.run_for(10 * kSecond);
+  const wire::Address late = keepers("new").back();
+  EXPECT_THAT(peers.at(late).status()->why_not_ready, testing::HasSubstr("has lost writes"));
+  give_up(late);
+  EXPECT_TRUE(within(60, [&] { return healthy(); }));
 }
 
 TEST_F(FleetHistory, AJobGoesOnFromItsLastReportAfterAllHaveAgedOut) {
