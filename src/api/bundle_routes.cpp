@@ -219,7 +219,8 @@ Response get_own_pins(const Call& call) {
   return json_response({{"budget_bytes", call.services.pins.usage().budget_bytes},
                         {"pins", to_json(stock.shelf.pins())},
                         {"leaving", to_json(stock.leaving)},
-                        {"lent", to_json(stock.lent)}});
+                        {"lent", to_json(stock.lent)},
+                        {"gone", to_json(stock.gone)}});
 }
 
 Response get_bundle(const Call& call) {

@@ -36,9 +36,9 @@ void PinShelf::remove(const PinId& id) {
   if (const auto removed = pins_.extract(id)) bytes_ -= removed.mapped();
 }
 
-bool PinShelf::covers(const PinId& id) const {
-  for (auto held = std::reverse_iterator(pins_.lower_bound({id.job_hash, id.from + 1}));
-       held != pins_.rend() && held->first.job_hash == id.job_hash && held->first.to >= id.from; ++held) {
+bool covers(const PinSizes& pins, const PinId& id) {
+  for (auto held = std::reverse_iterator(pins.lower_bound({id.job_hash, id.from + 1}));
+       held != pins.rend() && held->first.job_hash == id.job_hash && held->first.to >= id.from; ++held) {
     if (held->first.to >= id.to) return true;
   }
   return false;

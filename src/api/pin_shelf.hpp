@@ -29,6 +29,8 @@ struct Pin {
 
 using PinSizes = std::map<PinId, std::uint64_t>;  // in bytes
 
+// Whether one of the pins has all of that one's windows.
+bool covers(const PinSizes& pins, const PinId& id);
 std::vector<Pin> oldest_first(const PinSizes& pins);
 
 class PinShelf {
@@ -41,8 +43,7 @@ class PinShelf {
   std::uint64_t bytes() const { return bytes_; }
   std::uint64_t budget_bytes() const { return budget_bytes_; }
 
-  // Whether one of its pins has all of that one's windows.
-  bool covers(const PinId& id) const;
+  bool covers(const PinId& id) const { return api::covers(pins_, id); }
   // What must go for the rest to fit, were `added` among them: the oldest of the job that has the most, so a job that
   // flaps cannot push out another's evidence. The newest of all stays.
   std::vector<PinId> surplus(const std::optional<Pin>& added) const;
@@ -61,6 +62,7 @@ struct PeerShelf {
   bool staying = true;  // not draining
   PinSizes leaving;     // they have made way for others, and count as no copy, but can still be copied from
   PinSizes lent;        // they have lent their room to an absent peer's pins, and are to have it back
+  PinSizes gone;        // the latest that it has deleted, with no bytes
 
   bool can_give(const PinId& id) const { return shelf.pins().contains(id) || leaving.contains(id); }
 };

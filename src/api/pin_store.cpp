@@ -16,9 +16,11 @@ constexpr const char* kUnfinished = "unfinished";
 constexpr const char* kAsideSuffix = ".aside";
 // Syncing as it goes keeps a pile of dirty pages from getting in the way of the syncs that acknowledge events.
 constexpr std::size_t kSyncEveryBytes = 4 * kMiB;
+constexpr std::size_t kMostGoneRemembered = 4096;
 constexpr std::uint64_t kSpareDiskBytes = 64 * kMiB;
 
 std::string aside_name(const PinId& id) { return id.file_name() + kAsideSuffix; }
+std::string gone_name(const PinId& id) { return id.file_name() + ".gone"; }
 
 // It may just have been copied from a backup. One bad file must not keep the peer from starting.
 std::uint64_t synced_size(store::File& file) {
@@ -46,6 +48,7 @@ PinStore::PinStore(const std::filesystem::path& directory, std::uint64_t budget_
     if (name == kUnfinished) disk_->remove(name);
     if (const auto id = PinId::parse(name)) shelf_.put({*id, synced_size(*disk_->open(name))});
     const auto id = PinId::parse(name.substr(0, name.rfind('.')));
+    if (id && name == gone_name(*id)) gone_[*id] = 0;
     if (!id || name != aside_name(*id)) continue;
     if (shelf_.pins().contains(*id)) {  // the list is in order, and that copy was made to replace this
       disk_->remove(name);
@@ -129,8 +132,16 @@ void PinStore::erase(PinId id) {
   std::unique_lock lock(mutex_);
   const bool sound = leaving_.erase(id) != 0, aside = leaving_aside_.erase(id) != 0;
   HOLDUP_ASSERT(!(sound || aside) || !shelf_.pins().contains(id));
+  if (!sound && !aside) return;
+  std::optional<PinId> forgotten;
+  if (gone_.size() >= kMostGoneRemembered)
+    forgotten =
+        gone_.extract(std::ranges::min_element(gone_, {}, [](const auto& pin) { return pin.first.from; })).key();
+  gone_[id] = 0;
   lock.unlock();
-  if (sound || aside) disk_->remove(sound ? id.file_name() : aside_name(id));
+  disk_->remove(sound ? id.file_name() : aside_name(id));
+  if (forgotten) disk_->remove(gone_name(*forgotten));
+  disk_->open(gone_name(id));
 }
 
 std::vector<PinStore::Bundle> PinStore::list(const std::string& job) const {
@@ -189,7 +200,7 @@ PinShelf PinStore::shelf() const {
 
 PeerShelf PinStore::stock() const {
   const std::scoped_lock lock(mutex_);
-  return {.shelf = shelf_, .leaving = leaving_, .lent = lent_};
+  return {.shelf = shelf_, .leaving = leaving_, .lent = lent_, .gone = gone_};
 }
 
 std::vector<PinId> PinStore::leaving() const {

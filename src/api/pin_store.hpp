@@ -26,7 +26,8 @@ class PinReader {
 // The pinned bundles on one peer's disk, under a quota. Each is synced before its file gets its name.
 //
 // The quota deletes nothing. A pin that has to make way is `leaving`: it no longer counts, but its file stays and can
-// be copied, until the peer has had it retired and calls `erase`.
+// be copied, until the peer has had it retired and calls `erase`. Its name is remembered for a while, so that no peer
+// pins it again.
 //
 // Thread-safe, but one thread at a time may `add`, `let_go`, `keep`, `erase` and `reexamine`.
 class PinStore {
@@ -76,7 +77,7 @@ class PinStore {
   const std::uint64_t budget_bytes_;
   mutable std::mutex mutex_;
   PinShelf shelf_;
-  PinSizes aside_, leaving_, lent_;
+  PinSizes aside_, leaving_, lent_, gone_;
   std::set<PinId> leaving_aside_;
   std::uint64_t damaged_ = 0;
 };

@@ -204,13 +204,16 @@ Pinner::Need Pinner::need_of(const std::string& job, WindowId onset, const Plan&
   const std::size_t unlisted = may_have_it.size();
   std::uint64_t largest_bytes = 0;
   bool has_had_its_turn = false;  // and so has made way for later ones
+  bool was_evicted = false;
   for (const PeerShelf& each : shelves_) {
+    was_evicted |= covers(each.leaving, wanted) || covers(each.gone, wanted);
     if (each.shelf.covers(wanted)) may_have_it.push_back(each.peer);
     for (const auto& [id, bytes] : each.shelf.pins()) {
       largest_bytes = std::max(largest_bytes, bytes);
       has_had_its_turn |= id.from > onset + (id.job_hash == wanted.job_hash ? 0 : kAwaitedWindows);
     }
   }
+  if (was_evicted) return Need::none;
   const bool has_room = store_.shelf().has_room_for(largest_bytes);
   const bool may_have_copies = status.redundancy.enough(may_have_it);
   if (may_have_it.size() > unlisted) return has_room && !may_have_copies ? Need::pin : Need::none;

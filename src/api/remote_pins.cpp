@@ -33,10 +33,16 @@ void read_pin(const Client& peer, const std::string& job, Windows windows, const
 
 PeerShelf list_shelf(const Client& peer) {
   const Json answer = Json::parse(peer.get("/api/v1/pins", kListPatience));
-  PeerShelf stock{.shelf = PinShelf(answer.at("budget_bytes").get<std::uint64_t>())};
-  for (const Json& pin : answer.at("pins")) stock.shelf.put({PinId::parse(pin.at("name")).value(), pin.at("bytes")});
-  for (const Json& pin : answer.at("leaving")) stock.leaving[PinId::parse(pin.at("name")).value()] = pin.at("bytes");
-  for (const Json& pin : answer.at("lent")) stock.lent[PinId::parse(pin.at("name")).value()] = pin.at("bytes");
+  const auto listed = [&](const char* field) {
+    PinSizes pins;
+    for (const Json& pin : answer.at(field)) pins[PinId::parse(pin.at("name")).value()] = pin.at("bytes");
+    return pins;
+  };
+  PeerShelf stock{.shelf = PinShelf(answer.at("budget_bytes").get<std::uint64_t>()),
+                  .leaving = listed("leaving"),
+                  .lent = listed("lent"),
+                  .gone = listed("gone")};
+  for (const auto& [id, bytes] : listed("pins")) stock.shelf.put({id, bytes});
   return stock;
 }
 

@@ -471,6 +471,27 @@ TEST_F(FullShelf, DoesNotPinAgainAfterARestartWhatPeersThatAreNotReadyYetHave) {
   EXPECT_EQ(full.json("/api/v1/pins")["pins"][0]["name"], older.filename().string());
 }
 
+TEST_F(AgedOut, ARestartDoesNotPinAgainWhatTheQuotaHasEvicted) {
+  constexpr std::size_t kJobs = 12;
+  TestPeer peer{while_held.size()};
+  for (std::size_t job = 0; job < kJobs; ++job)
+    peer.publish(fmt::format("job{:02}", job), std::string(20 + job, '.') + "33333.....");
+  ASSERT_TRUE(eventually([&] {
+    const Json listed = peer.json("/api/v1/pins");
+    return !listed["gone"].empty() && listed["gone"].size() + listed["pins"].size() == kJobs;
+  }));
+  peer.restart([&] {
+    peer.backend.segments_of = [](SliceId) {
+      ADD_FAILURE() << "it reads events for a pin";
+      return std::vector<Blob>();
+    };
+  });
+  for (std::uint64_t lineup = 7; lineup < 10; ++lineup) {
+    peer.backend.change([&](peer::Status& status) { status.lineup = lineup; });
+    ASSERT_TRUE(eventually([&] { return peer.backend.pins_doubled == lineup; }));
+  }
+}
+
 TEST_F(AgedOut, ADrainOntoFullShelvesEndsBesideADeadPeer) {
   TestPeer leaver{kGiB}, heir{2 * while_held.size()};
   const auto stock = [&](TestPeer& peer, WindowId first) {
