@@ -15,44 +15,42 @@
 
 | way | result |
 |---|---|
-| A handler that makes one prepared write and dies at once | On three busy cores, 49 of 50 test programs still committed their cut-off input, and 14 of 50 if the main thread was busy. With no handler none did. |
+| A handler that makes one prepared write and dies at once | On three busy cores, 49 of 50 test programs still committed their cut-off input. A second trial, with a handler of two system calls, gave 27 of 100 on two idle cores and 14 of 100 on busy ones. Corking the write gave 29 and 18. With no handler none did. |
 | An io_uring poll of a signalfd, linked to a send | The poll completed, but the kernel cancelled the dying process's send. |
-| A witness process | It is the fix. |
+| A witness process, which read the job's status and delivered a prepared goodbye | It was the first fix, and was taken out again. |
+| A `poll` of a signalfd, whose result lies in a corked socket | The prototype told of 200 of 200 stops and of none of 200 kills, and no program committed anything. It is the fix. |
+
+Two testers (models) found these faults in the witness.
+
+| script | what showed |
+|---|---|
+| `container_stop_pages` | The kernel kills the witness as the container's first process exits, so 15 of 16 stops read as crashes. |
+| `launcher_collects_witnesses` | A launcher adopted the witnesses, took them for its workers, and exited early. |
+| `entrypoint_script_stop_pages` | To avoid that, a witness started only under a list of known first processes. The list missed a script, and no list can see a subreaper. |
+| `sigterm_gives_false_complete` | A goodbye that is made beforehand can be out of date. |
+| `mpi_sigterm_pages` | The MPI recorder's copy of the library had no witness. |
+
+The first two have no cure: any process that outlives the job is adopted by someone, and dies with its container.
 
 ## Fix
 
-The library installs no handler. Each job handle starts a witness, and keeps a prepared goodbye in memory that the two share. A robust mutex wakes the witness when the job's
-process dies. It reads the status, and after a SIGTERM or an exit with 143 it has a peer file the goodbye. Neither the protocol nor the peers changed.
+A killed thread still finishes its system call. One that sleeps in `poll` on a signalfd finds the fatal SIGTERM pending, and writes that to memory. `sendfile` has already queued that very page on a corked socket,
+and the kernel sends it as it closes the socket, before any parent can see the death. So the process runs no code after the signal, and nothing outlives it.
 
-The witness is `libholdup.so` itself, run by the dynamic loader. A go-between with no exit signal spawns it, so the job has no child, gets no SIGCHLD and runs no fork handler.
-The goodbye is up to a round old. So it closes only the window of the death, and lists every worker that may have run in it.
+The peer at the other end files a new statement, `stop`. Unlike the witness's goodbye it claims nothing about what was recorded, so it cannot make a report complete. Reading the signalfd was rejected, as that could take the signal from the job's own handler.
 
 ## Tests
 
-`test_a_stop_is_the_same_and_is_no_crash` compares nine programs with the library on and off, and seven of them failed with the released library. `Wills` checks the statements.
-With `clone`, `memfd_create`, `pidfd_open` or `process_vm_readv` refused by a seccomp filter, and as a container's first process, one of those programs still saw no child, signal or fork.
-Of 160 jobs that were stopped at all moments of a window, every one was `terminated`, and no window listed its worker as crashed.
+`test_a_stop_is_the_same_and_is_no_crash` compares nine programs with the library on and off, and seven of them failed with the released library. With the witness, `test_a_stop_in_a_container_is_no_crash` was an expected failure,
+and the subreaper's stop read as a crash. `Stopping.BySigtermIsStatedAndStillKills` runs in every build again, and `Attend.AStop*` has the rules.
 
-I first started no witness once 16 ended ones were uncollected. A first process that collects orphans only now and then has that many after any large stop, and so
-80 of those 160 jobs had none. The bound is now 256. I also forgot that the MPI recorder has its own copy of the library, and so had no witness
-(`test_a_rank_that_is_stopped_has_not_crashed`). It is now a program too.
-
-## What a tester of the fix found
-
-| find | cause | fix | test |
-|---|---|---|---|
-| A report was `complete` without a stopped worker's last events, if a successor took over in that second. A worker that had just been opened was not listed. | The goodbye named no segment that was missing, and did not know of new workers. | It names one that never comes for each worker. Openings are noted in the shared memory. | `Wills.NameASegmentThatNeverComesForEachWorkerThatMayHaveRun`, which was not run before the fix |
-| A container's launcher took witnesses for its workers, and exited early. | A container's first process adopts every orphan. | In a container there is a witness only if the first process is a known init process, a shell or torchrun. A subreaper cannot be seen from below, and is taken to expect orphans. | `test_a_containers_launcher_collects_only_its_own_children` |
-| With TLS, every stop in a container with an init process read as a crash. | The kernel kills the witness as the first process exits. | None. **465 stays open in containers.** | `test_a_stop_in_a_container_is_no_crash`, expected to fail |
+I first left the will at the start of the shipper's next round, which was too late for a job that was stopped just after its first acknowledgement.
 
 ## Cost
 
-- Each open job has one more process, with 0.7 MB of memory of its own.
-- A stop loses the events that were not yet delivered, which the handler used to wait for. A stop early in a window may also list the workers in the window before.
-- [Some stops read as crashes](../../docs/client.md#signals) that did not. The worst is in a container whose first process exits as soon as the job does.
-  With the call that Linux 6.15 added refused, as on an older kernel, so did 21 of 160 stops of a tiny program whose parent was waiting for it.
-
-**An entrypoint script.** A second tester (a model) found that no witness started under `./entrypoint.sh`, because a shell that runs a script has the script's name.
-The first process is now known by its program as well. `test_a_stop_under_an_entrypoint_script_that_lives_on_is_no_crash` failed without that.
-
-**MPI's witness** moved the client behind OpenSSL's archives on the link line, so the recorder needed the shared OpenSSL. The test of its dependencies caught that.
+- Each job handle has one more sleeping thread, one more connection, three more descriptors, and about ten more small packets a second. By the socket's settings, they wake the peer about every 3 s.
+- A stop loses the events that were not yet delivered, which the released handler waited for. Its window also lists the workers that had ended, and waits for its grace or for the process's dismissal.
+- Worker numbers and a few flags travel outside TLS.
+- It depends on behaviour that Linux does not promise, and was run only on 7.3. Where that differs, a stop reads as a crash.
+- [Some stops read as crashes](../../docs/client.md#signals). **One is a SIGTERM that the job sends to a single thread with `raise`**, which the released handler and the witness both saw.
+  `test_a_sigterm_that_the_job_raises_itself_is_no_crash` is expected to fail, and two tests that used `raise` now use `kill`.

@@ -8,7 +8,7 @@ About half of the processes of `library/exit_from_signal_handler_hangs` never en
 
 The exiting thread now neither takes nor frees memory. It walks the list of jobs in place, asks each shipper to finish with a flag, and joins no thread. Calls that take the
 library's locks block signals meanwhile, at the cost of two system calls each; recording takes none. If the shipper needs the allocator's lock too, the exit goes on after 2 s,
-and the [witness](463-465-315-sigterm.md) tells of the stop.
+and [the kernel](463-465-315-sigterm.md) tells of the stop.
 
 My first fix still hung in 17 of 40 runs, as I had given the opening thread a thread-local object, which `exit` frees. The test then found that the destructor of one of the
 library's static objects initialises OpenSSL, even with the library turned off. Its static objects are now never destroyed.

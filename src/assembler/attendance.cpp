@@ -9,6 +9,7 @@
 #include "assembler/elastic_run.hpp"
 #include "assembler/overlaps.hpp"
 #include "assembler/precedence.hpp"
+#include "assembler/stops.hpp"
 #include "base/assert.hpp"
 #include "segment/incarnation.hpp"
 #include "wire/placement.hpp"
@@ -45,7 +46,7 @@ Run& run_of(std::vector<Run>& runs, const wire::Launch& launch) {
 // What the window has of one source.
 struct Showing {
   std::size_t run = 0;
-  bool spoke = false, closed = false, departs = false;
+  bool spoke = false, closed = false, departs = false, stopped = false;
   bool has_segments = false, analysed = false;
   bool drops_out = false;                       // of its run, as it has expired or been replaced
   std::map<WorkerId, wire::Life> lives;         // as it closed the window
@@ -75,6 +76,7 @@ class RollCall {
     begin();
     hear_statements();
     trace_segments();
+    hear_stops();
     hear_coordinators();
     choose_run();
     set_segments_aside();
@@ -114,7 +116,9 @@ class RollCall {
   void hear_statements() {
     std::vector<const Statement*> statements;
     statements.reserve(fenced_.statements.size());
-    for (const Statement& statement : fenced_.statements) statements.push_back(&statement);
+    for (const Statement& statement : fenced_.statements) {
+      if (statement.kind != Statement::Kind::stop) statements.push_back(&statement);
+    }
     // A source's hellos come before what closes its window.
     std::ranges::sort(statements, {}, [](const Statement* each) {
       return std::tuple(each->began, each->source, each->kind, !each->provisional, each->deadline);
@@ -221,6 +225,40 @@ class RollCall {
     if (recorded.shed == 0) return;
     showing.shed[key] = recorded;
     result_.spec.shed = std::max<int>(result_.spec.shed, std::bit_width(recorded.shed));
+  }
+
+  // A stop may be filed under earlier windows too, and counts in those that the source did not live to close. It does
+  // not put the source among the departed, so one that speaks again is admitted again.
+  void hear_stops() {
+    for (const Statement& stop : fenced_.statements) {
+      if (stop.kind != Statement::Kind::stop) continue;
+      if (stop.stopped_at < end_) note_death(stop.source, stop.stopped_at);
+      if (!showings_.contains(stop.source)) continue;
+      Showing& showing = showings_.at(stop.source);
+      Run& run = runs()[showing.run];
+      if (run.launch != stop.launch || showing.departs || (showing.closed && stop.stopped_at >= end_)) continue;
+      showing.stopped = showing.spoke = true;
+      showing.closed = false;
+      showing.departs = stop.stopped_at < end_;
+      terminate_lives(run, stop, start_, ends_of(stop.source));
+      if (stop.coordinated && run.launch.is_elastic()) release_vouches(run, turnouts_[showing.run], stop.stopped_at);
+    }
+  }
+
+  // The workers whose last segment from this source holds an end, with that slice's start.
+  std::map<WorkerId, Nanos> ends_of(SourceId id) const {
+    std::map<WorkerId, std::pair<int, bool>> last;  // with whether the life goes on
+    for (const auto& [key, origin] : origins_) {
+      if (origin.source != id) continue;
+      const Delivered& delivered = fenced_.segments.at(key);
+      const int slice = std::bit_width(delivered.slices) - 1;
+      last[key.worker] = std::max(last[key.worker], {slice, delivered.ends == 0});
+    }
+    std::map<WorkerId, Nanos> ends;
+    for (const auto& [worker, each] : last) {
+      if (!each.second) ends[worker] = start_ + each.first * kSliceLength;
+    }
+    return ends;
   }
 
   void hear_coordinators() {
@@ -451,8 +489,11 @@ class RollCall {
     const Run& run = runs()[origin.run];
     const wire::Vouch* dismissed = dismissal_of(origin.run, run.handle_of(origin.source), worker);
     const auto life = run.lives.find(worker);
-    return (dismissed != nullptr && dismissed->was_stopped()) ||
-           (life != run.lives.end() && life->second.state == LifeState::terminated);
+    if (dismissed != nullptr && dismissed->was_stopped()) return true;
+    if (life != run.lives.end() && life->second.state >= LifeState::failed) {
+      return life->second.state == LifeState::terminated;
+    }
+    return showings_.contains(origin.source) && showings_.at(origin.source).stopped;
   }
 
   void list_shed() {
@@ -646,7 +687,8 @@ class RollCall {
       }
       const LatestLife& life = found->second;
       if (life.is_lost()) lost_.push_back(worker);
-      if (life.state == LifeState::terminated) result_.spec.terminated.push_back(worker);
+      const bool only_stopped = !life.is_lost() && silent_.contains(worker) && !at_fault_.contains(worker);
+      if (life.state == LifeState::terminated || only_stopped) result_.spec.terminated.push_back(worker);
       const auto last = earlier.find(worker);
       const bool rested = last != earlier.end() && last->second.state == LifeState::ended && life.began >= start_ &&
                           last->second.until < start_;

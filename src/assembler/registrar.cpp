@@ -30,6 +30,9 @@ constexpr Nanos kPutAgainAfter = 10 * kMillisecond;
 constexpr Nanos kHelloPutTimeout = 3 * kSecond;
 // With these, a job's table has room in the ledger beside a manifest.
 constexpr std::size_t kMaxSources = 2 * kMaxWorkers, kMaxLaunches = 16;
+// A process may take seconds to die, and its last watermarks die with it. So a stop is filed under those windows too.
+constexpr WindowId kStopReachesBack = 5;
+constexpr Nanos kFileStopAgainAfter = 250 * kMillisecond;
 constexpr const char* kHoldersInDoubt = "the holders of the job's first windows are slow to answer";
 
 wire::Hello::Reply defer(std::string reason) { return {.status = HelloStatus::retry, .reason = std::move(reason)}; }
@@ -62,6 +65,7 @@ bool is_full(const cluster::Job* job, const wire::Statement& statement) {
 
 Registrar::Registrar(cluster::Context& context) : context_(context) {
   context.router.on<wire::Hello>([this](wire::Hello request) { return hello(std::move(request)); });
+  context.router.on<wire::Will>([this](wire::Will will) { return execute(std::move(will)); });
 }
 
 wire::Task<wire::Hello::Reply> Registrar::hello(wire::Hello request) {
@@ -85,6 +89,29 @@ wire::Task<wire::Hello::Reply> Registrar::hello(wire::Hello request) {
   std::string reason = co_await open(filing);
   if (!reason.empty()) co_return defer(std::move(reason));
   co_return co_await file(filing);
+}
+
+wire::Task<wire::Will::Reply> Registrar::execute(wire::Will will) {
+  const auto time = context_.roll.time();
+  const std::optional<wire::Statement> told = time ? will.stop(time->now + time->uncertainty) : std::nullopt;
+  if (!told) co_return {};
+  Filing filing{.job = will.job, .statement = *told};
+  wire::Statement& stop = filing.statement;
+  const WindowId last = window_at(stop.stopped_at);
+  const Nanos give_up_at = context_.loop.now() + wire::kHelloWindows * kWindowLength;
+  for (stop.window = last - kStopReachesBack; stop.window <= last && context_.loop.now() < give_up_at;) {
+    const cluster::Job* job = context_.ledger().job(filing.job);
+    if (job == nullptr || job->record->is_closed()) break;
+    filing.envelope = segment::enclose(stop.window, pack(stop));
+    cluster::open_envelope(filing.envelope.view());  // which throws if the will is malformed
+    const wire::Hello::Reply reply = co_await file(filing);
+    if (reply.status == HelloStatus::filed) {
+      stop.window = reply.window + 1;
+    } else {
+      co_await wire::sleep(context_.loop, kFileStopAgainAfter);
+    }
+  }
+  co_return {};
 }
 
 std::string Registrar::obstacle(const Filing& filing) const {

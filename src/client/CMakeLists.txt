@@ -3,11 +3,11 @@ get_target_property(client_sources holdup_client SOURCES)
 list(FILTER client_sources EXCLUDE REGEX client/shared/)
 set_target_properties(holdup_client PROPERTIES SOURCES "${client_sources}")
 
-# For a shared library that has the client in it. With the C runtime's start-up code, the dynamic loader can also run it as a job's witness.
+# For a shared library that has the client in it.
 add_library(holdup_in_library INTERFACE)
-target_sources(holdup_in_library INTERFACE shared/no_static_destructors.cpp shared/witness_main.cpp)
-target_link_libraries(holdup_in_library INTERFACE holdup_client -l:Scrt1.o)
-target_link_options(holdup_in_library INTERFACE LINKER:--entry=_start LINKER:--wrap=__cxa_atexit)
+target_sources(holdup_in_library INTERFACE shared/no_static_destructors.cpp)
+target_link_libraries(holdup_in_library INTERFACE holdup_client)
+target_link_options(holdup_in_library INTERFACE LINKER:--wrap=__cxa_atexit)
 
 # libholdup.so, which jobs load. It exports the C interface alone, and stays loaded while its threads may run.
 add_library(holdup_shared SHARED api.cpp)

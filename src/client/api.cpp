@@ -214,7 +214,10 @@ void holdup_withdraw_closed_ends(uint32_t flush_ms) {
 }
 
 int holdup_vouch(holdup_job* job, uint32_t first, uint32_t count) {
-  return as_coordinator(job, [&](Coordination& coordination) { coordination.vouch(first, count); });
+  return as_coordinator(job, [&](Coordination& coordination) {
+    coordination.vouch(first, count);
+    from(job)->tripwire().note_vouch();
+  });
 }
 
 int holdup_dismiss(holdup_job* job, uint32_t worker, int reason) {

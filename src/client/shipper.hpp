@@ -21,9 +21,7 @@ class Shipper {
     Courier::Options courier;  // a budget of 0 follows the number of open workers
     Nanos paced_from = 0;
     std::function<void(const segment::Header&)> on_acknowledged;  // if there is one, it does the counting
-    // These may be empty. The second is called only if the courier knows all lives that were opened before the first.
-    std::function<void()> before_round;
-    std::function<void(Courier& courier, Nanos present)> after_round;
+    std::function<void(Courier&)> after_round;                    // may be empty
   };
   struct Finish {
     Nanos asked_at = 0;                              // by the roster's clock

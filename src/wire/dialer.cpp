@@ -32,12 +32,8 @@ constexpr Nanos kLongestUnderAlias = 10 * kSecond;
 
 class Dialer::Line final : public Connection {
  public:
-  Line(Dialer& dialer, Address address, bool for_ledger)
-      : Connection(dialer.loop_.io()),
-        dialer_(dialer),
-        loop_(dialer.loop_),
-        address_(std::move(address)),
-        for_ledger_(for_ledger) {}
+  Line(Dialer& dialer, Address address, Use use)
+      : Connection(dialer.loop_.io()), dialer_(dialer), loop_(dialer.loop_), address_(std::move(address)), use_(use) {}
 
   void call(Frame request, Nanos timeout, Network::Respond respond) {
     if (queued_bytes() > kMaxQueuedBytes + (is_urgent(request) ? kUrgentReserveBytes : 0) ||
@@ -46,7 +42,7 @@ class Dialer::Line final : public Connection {
     }
     const std::uint64_t id = ++last_id_;
     asio::steady_timer timer(loop_.io(), std::chrono::nanoseconds(timeout));
-    calls_.try_emplace(id, std::move(respond), std::move(timer), request.type > kLastTypeForAnyPeer)
+    calls_.try_emplace(id, std::move(respond), std::move(timer), !is_for_any_peer(request.type))
         .first->second.timer.async_wait([id, self = self()](std::error_code cancelled) {
           if (!cancelled) self->time_out(id);
         });
@@ -73,6 +69,12 @@ class Dialer::Line final : public Connection {
     loop_.detach(look_up, [found, self = self()] { self->connect(found->first, found->second); });
   } catch (const std::runtime_error& error) {
     close(error.what());
+  }
+
+  Descriptor give_up_socket() {
+    Descriptor bare(socket().release());
+    close("");
+    return bare;
   }
 
  private:
@@ -202,13 +204,13 @@ class Dialer::Line final : public Connection {
     } else {
       dialer_.rebuffs_.erase(address_);
     }
-    dialer_.lines_.erase({address_, for_ledger_});
+    dialer_.lines_.erase({address_, use_});
   }
 
   Dialer& dialer_;
   EventLoop& loop_;
   Address address_;
-  bool for_ledger_;
+  Use use_;
   std::deque<Tcp::endpoint> untried_;
   std::set<std::shared_ptr<Tcp::socket>> connecting_;
   std::map<std::uint64_t, Call> calls_;
@@ -231,11 +233,22 @@ void Dialer::call(const Address& to, Frame request, Nanos timeout, Network::Resp
     return fail(to, std::move(respond), rebuff->second.reason);
   }
   const bool for_ledger = request.type > kLastSourceType && request.type <= kLastLedgerType;
-  const auto [entry, is_new] = lines_.try_emplace({to, for_ledger});
-  if (is_new) entry->second = std::make_shared<Line>(*this, to, for_ledger);
+  const Use use = request.type == kWillType ? Use::will : for_ledger ? Use::ledger : Use::general;
+  const auto [entry, is_new] = lines_.try_emplace({to, use});
+  if (is_new) entry->second = std::make_shared<Line>(*this, to, use);
   const std::shared_ptr<Line> line = entry->second;
   line->call(std::move(request), timeout, std::move(respond));
   if (is_new) line->dial();
+}
+
+void Dialer::leave_will(const Address& with, Frame will, Nanos timeout, std::function<void(Descriptor)> done) {
+  call(with, std::move(will), timeout, [this, with, done = std::move(done)](const Frame& reply) {
+    const auto line = lines_.find({with, Use::will});
+    if (line == lines_.end()) return done(Descriptor());
+    if (reply.type == kWillType) return done(line->second->give_up_socket());
+    line->second->close(reply.head);
+    done(Descriptor());
+  });
 }
 
 void Dialer::fail(const Address& to, Network::Respond respond, const std::string& reason) {

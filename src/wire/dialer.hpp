@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/descriptor.hpp"
 #include "wire/event_loop.hpp"
 #include "wire/tls_stream.hpp"
 
@@ -16,11 +17,15 @@ class Dialer {
 
   // As Network::call, for a request that is within the limits.
   void call(const Address& to, Frame request, Nanos timeout, Network::Respond respond);
+  // As in Runtime.
+  void leave_will(const Address& with, Frame will, Nanos timeout, std::function<void(Descriptor)> done);
 
   std::function<void(const std::string&)> on_distrust;  // as in Runtime
 
  private:
   class Line;
+  // The ledger has connections of its own, so that it never waits behind segments or answers. So has a will.
+  enum class Use { general, ledger, will };
   // A peer that has turned this caller away. Each try costs it a handshake, so the tries grow rarer.
   struct Rebuff {
     std::string reason;
@@ -34,8 +39,7 @@ class Dialer {
   std::optional<asio::ssl::context> tls_;
   TlsStream::Ticket ticket_;  // from one peer, and good at all
   std::string token_;
-  // The ledger has connections of its own, so that it never waits behind segments or answers.
-  std::map<std::pair<Address, bool>, std::shared_ptr<Line>> lines_;
+  std::map<std::pair<Address, Use>, std::shared_ptr<Line>> lines_;
   std::map<Address, Rebuff> rebuffs_;
   std::map<Address, Nanos> handshake_patience_;  // for peers whose last handshake was given up
   std::map<Address, std::size_t> misled_;        // how often a name has led to another peer; its addresses take turns

@@ -13,7 +13,8 @@ constexpr std::size_t kSessionBytes = 3 * kMaxFrameBytes;  // of the pools, and 
 constexpr std::size_t kSmallRequestBytes = 16 * kKiB;
 constexpr std::size_t kReservedPart = 16;  // one in this many of a pool's bytes is for small requests
 constexpr std::size_t kRequestOverheadBytes = 2 * kKiB;
-constexpr std::size_t kMaxGreetingBytes = kKiB;
+constexpr std::size_t kMaxGreetingBytes = kKiB, kMaxWillBytes = kKiB + 2 * kMaxNameBytes;
+constexpr int kTailReadBytes = 4 * kKiB;  // fewer do not wake the peer, unless the connection ends
 constexpr std::size_t kMaxSourceHeadBytes = 64 * kKiB;
 constexpr std::size_t kMaxSourceReplyBytes = 4 * kMiB;
 
@@ -73,10 +74,11 @@ class Listener::Session final : public Connection {
       if (header.body_bytes() > kMaxGreetingBytes) throw Error("the greeting is too long");
       return true;
     }
+    if (header.type == kWillType && header.body_bytes() > kMaxWillBytes) throw Error("the will is too long");
     const bool from_source = role_ == Role::source || header.type <= kLastSourceType;
     // Without credentials, a source shows itself only by what it asks.
     if (!std::exchange(has_asked_, true) && from_source && role_ != Role::source) require_place_for_source();
-    if (header.type > kLastTypeForAnyPeer && dialled_ != listener_.self_) {
+    if (!is_for_any_peer(header.type) && dialled_ != listener_.self_) {
       const std::string self = "the address of this peer is " + listener_.self_;
       listener_.note_stranger(host_, "it called " + dialled_ + ", and " + self);
       return refuse(header.id, "that leads to another peer: " + self);
@@ -101,12 +103,37 @@ class Listener::Session final : public Connection {
 
   void on_frame(std::uint64_t id, Frame frame) override {
     if (!greeted()) return greet(frame);
+    if (frame.type == kWillType) return keep_will(id, std::move(frame));
     // The charge lasts until the handler is done, even if the caller has gone.
     listener_.handler_(role_, std::move(frame),
                        [id, self = self(), charge = std::exchange(arriving_, {})](Frame reply) {
                          self->release(charge);
                          self->answer(id, std::move(reply));
                        });
+  }
+
+  void keep_will(std::uint64_t id, Frame will) {
+    release(std::exchange(arriving_, {}));
+    stop_reading();
+    will_ = std::move(will);
+    send(id, {kWillType, "", {}});
+    std::error_code gone;
+    socket().set_option(Tcp::socket::receive_low_watermark(kTailReadBytes), gone);
+    read_tail();
+  }
+
+  void read_tail() {
+    const std::size_t kept = tail_.size();
+    tail_.resize(kept + kTailReadBytes);
+    socket().async_read_some(asio::buffer(tail_) + kept,
+                             [this, kept, self = self()](std::error_code error, std::size_t got) {
+                               tail_.resize(kept + got);
+                               tail_.erase(0, tail_.size() - std::min(tail_.size(), kTailBytes));
+                               if (!error) return read_tail();
+                               close("");
+                               will_.blobs.emplace_back(std::move(tail_));
+                               listener_.handler_(role_, std::move(will_), [](const Frame& /*reply*/) {});
+                             });
   }
 
   void greet(const Frame& greeting) {
@@ -193,6 +220,8 @@ class Listener::Session final : public Connection {
   Charge arriving_;
   std::size_t charged_bytes_ = 0;
   int stalled_sweeps_ = 0;
+  Frame will_;
+  std::string tail_;
 };
 
 Listener::Listener(EventLoop& loop, Address self, const Endpoint& local, std::optional<Credentials> credentials,

@@ -54,6 +54,17 @@ class Attend : public testing::Test {
   void file(int window, const wire::Statement& statement) {
     tampers[window] = [statement](FencedWindow& fenced) { fenced.statements.push_back(statement); };
   }
+  // As the peer with its will files it, from the window before on.
+  void stop(wire::SourceId id, int slice, const std::vector<wire::Life>& opened = {}, bool had_vouched = false) {
+    const wire::Statement statement{.kind = Kind::stop,
+                                    .source = id,
+                                    .launch = sources.at(id - 1).launch,
+                                    .lives = opened,
+                                    .coordinated = had_vouched,
+                                    .stopped_at = window_start(kFirstWindow) + slice * kSliceLength};
+    file(slice / kSlicesPerWindow - 1, statement);
+    file(slice / kSlicesPerWindow, statement);
+  }
 
   std::vector<ScriptedSource> sources;
   std::map<std::pair<wire::SourceId, int>, Arrival> losses;
@@ -80,6 +91,45 @@ TEST_F(Attend, ItWasToldToStopEvenIfItsSuccessorBeginsInThatWindow) {
   };
   EXPECT_THAT(at(1).spec.silent, ElementsAre(70'000));
   EXPECT_THAT(at(1).spec.terminated, ElementsAre(70'000));
+}
+
+TEST_F(Attend, AStopListsAllItsSourcesWorkersOnceAndThenThoseThatHadNotEnded) {
+  const std::vector<ScriptedLife> lives{{0}, {1, 0, 82}, {2, 0, 5, LifeState::failed}, {3, 0, 65, LifeState::failed}};
+  stop(add({"a", 5}, lives, kForEver, 85), 85, {{4}});
+  EXPECT_THAT(at(7).spec.terminated, IsEmpty());
+  EXPECT_THAT(at(8).spec.silent, ElementsAre(0, 1, 2, 3, 4));
+  EXPECT_THAT(at(8).spec.terminated, ElementsAre(0, 1, 3, 4));
+  EXPECT_FALSE(at(8).table.has_sources());
+  EXPECT_THAT(at(9).spec.silent, ElementsAre(0, 2, 3, 4));
+  EXPECT_THAT(at(9).spec.terminated, ElementsAre(0, 3, 4));
+}
+
+TEST_F(Attend, AStopExplainsTheWindowWhoseWatermarkItTookWithIt) {
+  add({}, {{0}});
+  stop(add({}, {{7}}, kForEver, 19), 20, {{8}});
+  EXPECT_THAT(at(1).spec.terminated, ElementsAre(7, 8));
+  EXPECT_THAT(at(2).spec.terminated, ElementsAre(7, 8));
+  EXPECT_TRUE(is_complete(3));
+}
+
+TEST_F(Attend, AStopIsListedThoughASuccessorTakesOverAndExcusesNoFailureOfThat) {
+  stop(add(kPair, {{0}, {1}}, kForEver, 20), 20);
+  add(kPair, {{0, 24}, {1, 24, 27, LifeState::failed}});
+  EXPECT_TRUE(is_complete(1));
+  EXPECT_THAT(at(2).spec.silent, ElementsAre(0, 1));
+  EXPECT_THAT(at(2).spec.terminated, ElementsAre(0));
+  EXPECT_THAT(at(3).spec.silent, ElementsAre(1));
+}
+
+TEST_F(Attend, ACoordinatorsStopDismissesThoseThatItHadVouchedFor) {
+  add({}, {{7}});
+  stop(add({}, {{0}}, kForEver, 25), 25, {}, true);
+  tampers[1] = [](FencedWindow& fenced) {
+    fenced.statements.back().vouches = {{100, 10, window_start(fenced.window)}};
+  };
+  EXPECT_THAT(at(1).spec.silent, ElementsAre(100));
+  EXPECT_THAT(at(2).spec.terminated, ElementsAre(0, 100));
+  EXPECT_TRUE(is_complete(3));
 }
 
 TEST_F(Attend, AnElasticWindowSetsAsideTheWorkersThatAreOverTheLimit) {

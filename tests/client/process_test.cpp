@@ -3,16 +3,15 @@
 #include <netdb.h>
 #include <openssl/ssl.h>
 #include <sys/eventfd.h>
-#include <sys/prctl.h>
 #include <sys/wait.h>
 
 #include <latch>
 #include <random>
 
+#include "assembler/attendance.hpp"
 #include "base/fork_gate.hpp"
 #include "client/local_peers.hpp"
 #include "client/process/job.hpp"
-#include "client/process/witness.hpp"
 #include "wire/event_loop.hpp"
 
 namespace holdup::client::test {
@@ -72,13 +71,15 @@ class Program : public LocalPeers {
 
   [[noreturn]] static void leave(int status) { std::exit(status); }  // NOLINT(concurrency-mt-unsafe)
 
+  static holdup_counters counters_of(holdup_job* job) {
+    holdup_counters counters{};
+    holdup_read_counters(job, &counters);
+    return counters;
+  }
+
   static void await_contact(holdup_job* job, holdup_worker* worker) {
     holdup_output(worker);
-    eventually([job] {
-      holdup_counters counters{};
-      holdup_read_counters(job, &counters);
-      return counters.acknowledged > 0;
-    });
+    eventually([job] { return counters_of(job).acknowledged > 0; });
   }
 
   bool has_ended(WorkerId worker) const {
@@ -242,25 +243,55 @@ TEST_P(Status, DecidesWhetherAnEndInDoubtStandsEvenAfterAClose) {
 }
 
 // A program with a busy worker 0, a worker 1 that has ended in doubt, and a worker 2 that it has abandoned.
-// The test adopts its witness, to know when that is done.
 struct Stopping : Program {
-  Stopping() { prctl(PR_SET_CHILD_SUBREAPER, 1); }
-  ~Stopping() override { prctl(PR_SET_CHILD_SUBREAPER, 0); }
-
   template <class Stop>
-  int status_after(Stop stop) {
+  int status_after(Stop stop, int wills = 0) {
     const pid_t program = launch([&] {
       await_peers();
-      if (kHasWitness)
-        set_witness_program(std::filesystem::canonical("/proc/self/exe").replace_filename("libholdup.so").c_str());
       holdup_job* const job = holdup_open(&options);
       const auto open = [job](WorkerId id) { return holdup_worker_open(job, id, nullptr, nullptr, nullptr); };
-      await_contact(job, open(0));
+      await_contact(job, busy = open(0));
       holdup_end_in_doubt(job, open(1));
       holdup_abandon(open(2));
       stop(job);
     });
-    return outcome(program, [] { return waitpid(-1, nullptr, WNOHANG) < 0; });
+    return outcome(program, [&] {
+      const std::scoped_lock lock(cluster.mutex);
+      return cluster.wills >= wills;
+    });
+  }
+  static bool has_watcher() {
+    return std::ranges::any_of(std::filesystem::directory_iterator("/proc/self/task"), [](const auto& task) {
+      return KernelFile(task.path() / "comm").read().starts_with(kWatcherName);
+    });
+  }
+  int status_after_signal(int number) {
+    const auto die = [&](holdup_job* job) {
+      holdup_output(busy);  // which is delivered no sooner than the other workers' ends
+      eventually([job] { return has_watcher() && counters_of(job).buffered == 0; });
+      kill(getpid(), number);
+    };
+    return status_after(die, 1);
+  }
+  // What the peers' own rule makes of all that they have been sent.
+  std::map<WorkerId, cluster::LatestLife> lives() const {
+    std::map<WindowId, assembler::FencedWindow> windows;
+    for (const wire::Statement& each : cluster.stated) windows[each.window].statements.push_back(each);
+    for (const auto& [id, copy] : cluster.offered) {
+      const segment::Header header = segment::peek(copy.bytes.view());
+      assembler::Delivered& delivered = windows[window_of(header.slice)].segments[header.key];
+      const unsigned place = header.slice % kSlicesPerWindow;
+      delivered.slices |= 1U << place;
+      delivered.ends |= header.final ? 1U << place : 0;
+      delivered.events[place] = header.events;
+    }
+    cluster::SourceTable table{.runs = {{.launch = cluster.stated.at(0).launch}}};
+    for (auto& [window, fenced] : windows) {
+      fenced.window = window;
+      fenced.previous = window - 1;
+      table = assembler::take_attendance(table, fenced).table;
+    }
+    return table.current().lives;
   }
   static bool sigterm_is_handled() {
     struct sigaction action {};
@@ -269,20 +300,20 @@ struct Stopping : Program {
   }
   auto states() const { return std::array{cluster.latest_state(0), cluster.latest_state(1), cluster.latest_state(2)}; }
 
-  static constexpr bool kHasWitness = !kThreadSanitizer && !kAddressSanitizer;
+  holdup_worker* busy = nullptr;
   static constexpr auto kEnded = wire::LifeState::ended, kTerminated = wire::LifeState::terminated;
 };
 
 TEST_F(Stopping, BySigtermIsStatedAndStillKills) {
-  if (!kHasWitness) GTEST_SKIP() << "a library has no start-up code for its sanitizer, so it is not run as a program";
-  cluster.goodbye_takes = 500 * kMillisecond;
-  EXPECT_EQ(status_after([](holdup_job*) {
-              pause(1500);
-              raise(SIGTERM);
-            }),
-            SIGTERM);
-  EXPECT_EQ(cluster.latest_state(0), kTerminated);
-  EXPECT_EQ(cluster.latest_state(1), kEnded);
+  EXPECT_EQ(status_after_signal(SIGTERM), SIGTERM);
+  EXPECT_EQ(lives().at(0).state, kTerminated);
+  EXPECT_EQ(lives().at(1).state, kEnded);
+}
+
+TEST_F(Stopping, ByAnotherSignalIsNotStated) {
+  EXPECT_EQ(status_after_signal(SIGKILL), SIGKILL);
+  EXPECT_EQ(cluster.wills, 1);
+  EXPECT_EQ(lives().at(0).state, wire::LifeState::running);
 }
 
 // Some install a handler only then, and some die of the signal after their own cleaning up only then.

@@ -1,6 +1,5 @@
 """Programs in C++ print the same, and die of SIGTERM in the same way, with the library as with it turned off."""
 
-import contextlib
 import os
 import signal
 import subprocess
@@ -9,7 +8,7 @@ import time
 from pathlib import Path
 
 import pytest
-from local_cluster import ROOT, Cluster, Json, wait_for
+from local_cluster import ROOT, Cluster, Json
 from test_python_harmless import FROM_CHECKOUT
 
 pytestmark = pytest.mark.xdist_group("stops")
@@ -23,11 +22,6 @@ def program(tmp_path_factory: pytest.TempPathFactory) -> Path:
     return built
 
 
-def witnesses_of(pid: int) -> list[int]:
-    found = subprocess.run(["pgrep", "-f", f"^holdup-witness .* {pid}$"], capture_output=True).stdout
-    return list(map(int, found.split()))
-
-
 def stop(command: list[object], environment: dict[str, str], number: int = signal.SIGTERM) -> tuple[int, list[str]]:
     """Signals all its processes, as systemd does. Returns its status and what it printed."""
     words = list(map(str, command))
@@ -37,12 +31,8 @@ def stop(command: list[object], environment: dict[str, str], number: int = signa
             lines = [job.stdout.readline()]
             while lines[-1] not in ("ready\n", ""):
                 lines.append(job.stdout.readline())
-            for witness in witnesses_of(job.pid):
-                with contextlib.suppress(ProcessLookupError):
-                    os.kill(witness, signal.SIGTERM)
             os.killpg(job.pid, number)
             job.wait(30)
-            wait_for(lambda: not witnesses_of(job.pid), "its witness to end")
             return job.returncode, lines + job.stdout.readlines()
         finally:
             job.kill()
@@ -62,7 +52,7 @@ def test_a_stop_is_the_same_and_is_no_crash(shared_cluster: Cluster, program: Pa
     assert plain[0] == (143 if case.startswith("exit") else -signal.SIGTERM) and plain[1][-1] == "ready\n"
     assert stop([program, case, case], shared_cluster.environment) == plain
     (missing,) = listed_from_now(shared_cluster, case)
-    assert missing.get("terminated", False) == (case not in ("subreaper", "no-files"))
+    assert missing.get("terminated", False) == (case != "no-files")
 
 
 def test_a_failing_exit_decides_for_a_library_with_a_deep_stack(shared_cluster: Cluster, tmp_path: Path) -> None:
@@ -75,36 +65,55 @@ def test_a_failing_exit_decides_for_a_library_with_a_deep_stack(shared_cluster: 
     assert shared_cluster.wait_for_report("failing-engine", lambda _: True)["missing"]
 
 
-def in_container(cluster: Cluster, job: str, ending: str) -> str:
-    """Its first process forks a worker, and prints whether the first child that it collects is that one."""
+CONTAINER = ["unshare", "--pid", "--kill-child", "--mount-proc"]
+STOP = "os.kill(os.getpid(), signal.SIGTERM)"
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root, for a PID namespace")
+
+
+def launched(cluster: Cluster, job: str, ending: str, under: list[str], workers: int = 1) -> str:
+    """A subreaper forks a worker, prints whether the first child that it collects is that one, and exits at once."""
     launcher = f"""
-import holdup, os, signal, time
+import ctypes, holdup, os, signal, time
+ctypes.CDLL(None).prctl(36, 1)
 if (child := os.fork()) == 0:
-    job = holdup.Job({job!r}, 1)
-    job.worker(0).output()
+    job = holdup.Job({job!r}, {workers})
+    worker = job.worker(0)
+    worker.output()
     while job.counters().buffered: time.sleep(0.01)
     {ending}
     time.sleep(1)
     os._exit(0)
-print(os.wait()[0] == child)
+print(os.wait()[0] == child, flush=True)
+os._exit(0)
 """
-    command = ["unshare", "--pid", "--kill-child", "--mount-proc", sys.executable, "-c", launcher]
+    command = [*under, sys.executable, "-c", launcher]
     return subprocess.check_output(command, env=cluster.environment | FROM_CHECKOUT, text=True, timeout=60)
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="needs root, for a PID namespace")
-def test_a_containers_launcher_collects_only_its_own_children(shared_cluster: Cluster) -> None:
-    assert in_container(shared_cluster, "contained", "job.close()") == "True\n"
+@pytest.mark.parametrize("under", [[], pytest.param(CONTAINER, marks=needs_root)])
+def test_a_launcher_collects_only_its_own_children(shared_cluster: Cluster, under: list[str]) -> None:
+    assert launched(shared_cluster, f"launched-{len(under)}", "job.close()", under) == "True\n"
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="needs root, for a PID namespace")
-@pytest.mark.xfail(strict=True, reason="nothing outlives a container's job to tell of its SIGTERM")
+@needs_root
 def test_a_stop_in_a_container_is_no_crash(shared_cluster: Cluster) -> None:
-    in_container(shared_cluster, "stopped-inside", "os.kill(os.getpid(), signal.SIGTERM)")
+    launched(shared_cluster, "stopped-inside", STOP, CONTAINER)
     assert listed_from_now(shared_cluster, "stopped-inside")[0].get("terminated")
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="needs root, for a PID namespace")
+def test_a_stop_is_told_of_a_worker_just_opened_and_though_a_child_lives_on(shared_cluster: Cluster) -> None:
+    outlive = "os.fork() or (os.close(1), os.close(2), time.sleep(15), os._exit(0))"
+    launched(shared_cluster, "outlived", f"{outlive}; new = job.worker(1); {STOP}", [], workers=2)
+    assert [each.get("terminated") for each in listed_from_now(shared_cluster, "outlived")] == [True, True]
+
+
+@pytest.mark.xfail(strict=True, reason="no other thread can see a signal that is sent to one thread")
+def test_a_sigterm_that_the_job_raises_itself_is_no_crash(shared_cluster: Cluster) -> None:
+    launched(shared_cluster, "raised", "signal.raise_signal(signal.SIGTERM)", [])
+    assert listed_from_now(shared_cluster, "raised")[0].get("terminated")
+
+
+@needs_root
 @pytest.mark.parametrize("shell", ["sh", "bash"])
 def test_a_stop_under_an_entrypoint_script_that_lives_on_is_no_crash(
     shared_cluster: Cluster, program: Path, tmp_path: Path, shell: str

@@ -22,7 +22,6 @@ constexpr std::uint32_t kLeastRingEvents = 16, kLargestRingEvents = 1U << 24U;
 constexpr Nanos kTellUndeliveredAfter = 10 * kSecond;
 constexpr Nanos kWindDown = 50 * kMillisecond;  // of a close's time, for the shipper's last round
 constexpr Nanos kWatchProcessEvery = kSecond;
-constexpr std::chrono::milliseconds kWillLastsForEachLife{5}, kWillLastsAtMost{1000};  // as making one takes time
 constexpr Nanos kLatestPacedStart = 4'000'000'000 * kSecond;
 
 std::string text(const char* given) { return given == nullptr ? "" : given; }
@@ -73,9 +72,9 @@ Job::Job(const holdup_options& options, std::optional<wire::Credentials> credent
       paced_(options.paced_from_ns != 0),
       notices_("events of job '" + text(options.job) + "' are not delivered", options.quiet != 0),
       operator_notices_("job '" + text(options.job) + "'", options.quiet != 0),
-      credentials_directory_(credentials ? credentials->authority.parent_path().string() : ""),
       uses_tls_(credentials.has_value()),
       runtime_(std::move(credentials)),
+      tripwire_(runtime_, options.job),
       shipper_(runtime_.loop(), runtime_.network(), roster_, shipper_options(options)) {
   runtime_.on_distrust(
       [this](const std::string& reason) { notices_.tell("credentials", reason + "; check HOLDUP_CREDENTIALS"); });
@@ -121,12 +120,10 @@ void Job::withdraw_closed_ends(std::chrono::milliseconds patience) {
 void Job::start_thread() {
   const BlockedSignals blocked;
   opener_signals_ = blocked.before();
-  if (!paced_) witness_.start();
   const auto work = [this] {
     const fork_gate::Inside inside;
-    witness_.begin_watch();
     ship();
-    witness_.dismiss();
+    tripwire_.disarm();
     if (muted_) thread_->join_by({});  // which detaches it, as an exit joins none
   };
   thread_->start(work, [kept = shared_from_this(), uses_tls = uses_tls_]() mutable {
@@ -145,8 +142,7 @@ Shipper::Options Job::shipper_options(const holdup_options& options) {
   result.courier.whereabouts = own_whereabouts();
   result.courier.has_exited = has_exited;
   result.courier.on_refusal = [this](const std::string& reason) { notices_.tell(reason, reason); };
-  result.before_round = [this] { openings_seen_ = witness_.openings(); };
-  result.after_round = [this](Courier& courier, Nanos present) { renew_will(courier, present); };
+  result.after_round = [this](Courier& courier) { tripwire_.renew(courier); };
   if (options.on_acknowledged != nullptr) {
     result.on_acknowledged = [this, tell = options.on_acknowledged,
                               context = options.context](const segment::Header& header) {
@@ -215,17 +211,9 @@ void Job::finish_if_asked() {
   if (finish_is_due_.exchange(false)) shipper_.finish(finish_, [this] { runtime_.stop(); });
 }
 
-void Job::renew_will(Courier& courier, Nanos present) {
-  if (!witness_ || !courier.knows_clock() || courier.source_id() == 0 || Clock::now() < will_due_) return;
-  Will will{.job = settings_.job(), .credentials = credentials_directory_, .openings = openings_seen_};
-  for (const auto& [address, health] : courier.directory().peers()) will.peers.push_back(address);
-  will.speak_for(courier.sources().all().back(), present);
-  witness_.entrust(will);
-  will_due_ = Clock::now() + std::min(kWillLastsForEachLife * std::ssize(will.goodbye.lives), kWillLastsAtMost);
-}
-
 void Job::begin_exit(Deadline due, Exit exit) {
   muted_ = true;
+  if (exit == Exit::termination) tripwire_.note_stop();
   roster_.keep_recorders();
   begin_finish(due, exit);
 }
@@ -318,7 +306,7 @@ Worker* Job::open_worker(WorkerId id, const char* name, const char* process, con
   Worker* const worker =
       roster_.open_worker(id, {segment::clean_name(text(name)), place("HOLDUP_PROCESS", process, this_process.c_str()),
                                place("HOLDUP_HOST", host, machine.nodename)});
-  witness_.note_opening(id);
+  tripwire_.note_opening(id);
   announce_arrival();
   return worker;
 }

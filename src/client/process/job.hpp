@@ -10,7 +10,7 @@
 #include "client/process/notices.hpp"
 #include "client/process/process_hooks.hpp"
 #include "client/process/shipper_thread.hpp"
-#include "client/process/witness.hpp"
+#include "client/process/tripwire.hpp"
 #include "client/shipper.hpp"
 #include "wire/runtime.hpp"
 
@@ -57,6 +57,7 @@ class Job : public std::enable_shared_from_this<Job> {
   Worker* open_worker(WorkerId id, const char* name, const char* process, const char* host);
   Relay* open_relay();
   Roster& roster() { return roster_; }
+  Tripwire& tripwire() { return tripwire_; }
 
  private:
   Job(const holdup_options& options, std::optional<wire::Credentials> credentials);
@@ -64,7 +65,6 @@ class Job : public std::enable_shared_from_this<Job> {
   void start_thread();
   void begin_finish(Deadline due, Exit exit);
   void finish_if_asked();
-  void renew_will(Courier& courier, Nanos present);
   void pass_on_doubts();
   void take_leave(holdup_counters* counters);
   void await_delivery(Deadline deadline);
@@ -88,12 +88,9 @@ class Job : public std::enable_shared_from_this<Job> {
   std::atomic<bool> muted_{false}, closed_{false};  // after either, the context of `on_acknowledged` may be gone
   std::recursive_mutex telling_;                    // held during that callback
   sigset_t opener_signals_{};
-  const std::string credentials_directory_;
   const bool uses_tls_;
-  Witness witness_;
-  std::uint64_t openings_seen_ = 0;  // this and the next belong to the shipper's thread
-  Deadline will_due_;
   wire::Runtime runtime_;
+  Tripwire tripwire_;
   Shipper shipper_;
   const std::shared_ptr<ShipperThread> thread_ = std::make_shared<ShipperThread>();
   std::shared_ptr<Job> handle_;  // the thread has another, so that a close need not wait for it

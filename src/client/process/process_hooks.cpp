@@ -116,7 +116,9 @@ void after_fork_in_child() {
   exit_patience = Job::kExitPatience;
   awaiting_count = 0;
   cleaning_up = 0;
-  if (open_jobs != nullptr) parents_jobs->merge(*open_jobs);
+  if (open_jobs == nullptr) return;
+  for (Job* job : *open_jobs) job->tripwire().leave_to_parent();
+  parents_jobs->merge(*open_jobs);
 }
 
 int watch_forks() { return __register_atfork(before_fork, after_fork_in_parent, after_fork_in_child, nullptr); }
@@ -188,7 +190,8 @@ bool only_shippers_are_left() {
   std::int64_t shippers = 0;
   std::error_code error;
   for (std::filesystem::directory_iterator task("/proc/self/task", error), end; task != end; task.increment(error)) {
-    shippers += KernelFile(task->path() / "comm").read().starts_with(kShipperName);
+    const std::string_view name = KernelFile(task->path() / "comm").read();
+    shippers += name.starts_with(kShipperName) || name.starts_with(kWatcherName);
   }
   return number_at(status(), kThreadsAfterName) == shippers + 1;
 }

@@ -55,5 +55,6 @@ bool put_off_for_exit_status(ExitAction action);
 // Whether main has called pthread_exit, and every other thread of the program's own has finished.
 bool only_shippers_are_left();
 inline constexpr const char* kShipperName = "holdup-shipper";
+inline constexpr const char* kWatcherName = "holdup-watcher";  // it ends with its shipper
 
 }  // namespace holdup::client

@@ -21,7 +21,7 @@ struct Worker;
 
 struct Doubt {
   using Clock = std::chrono::steady_clock;
-  static constexpr std::chrono::seconds kLasts{5};
+  static constexpr std::chrono::nanoseconds kLasts{wire::kExitTakes};
   struct Named {
     wire::Life life;
     std::atomic<bool> known{false};  // set once, after `life`

@@ -29,7 +29,7 @@ int main(int count, char** arguments) {
   } else {
     sleep(3);
     MPI_Barrier(MPI_COMM_WORLD);
-    raise(SIGTERM);
+    kill(getpid(), SIGTERM);
   }
   return MPI_Finalize();
 }

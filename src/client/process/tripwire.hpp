@@ -1,0 +1,61 @@
+// Lets a peer know that SIGTERM has killed the process (wire/will.hpp), though no code runs after the signal.
+//
+// Only the signal's default action stops all threads at once. Under any handler the others run on, and may take the end
+// of their input for success. So the kernel does the telling, in two steps:
+//  1. A thread sleeps in `poll` on a signalfd for SIGTERM. When the process is killed, that call still writes its
+//     result before the thread dies. The result is part of the last words. Polling takes no signal from the job.
+//  2. The last words wait in a corked socket, which refers to their page and has no copy. The kernel closes the socket
+//     after the last thread has died, and so sends them as they are then.
+//
+// A cork holds for 200 ms, so the shipper queues the words again in its rounds. If any of this fails, a stop reads as a
+// crash, and nothing else changes.
+#pragma once
+
+#include <atomic>
+#include <thread>
+
+#include "base/descriptor.hpp"
+#include "client/delivery/courier.hpp"
+#include "wire/runtime.hpp"
+#include "wire/will.hpp"
+
+namespace holdup::client {
+
+class Tripwire {
+ public:
+  Tripwire(wire::Runtime& runtime, std::string job);
+  Tripwire(const Tripwire&) = delete;
+  ~Tripwire();
+
+  // From any thread, with no lock or allocation. A worker's opening is noted before it can record.
+  void note_opening(WorkerId worker);
+  void note_vouch();
+  // The process exits with the status of a stop, and the shipper may be unable to say so.
+  void note_stop();
+  // In a child of fork, which would otherwise keep the connection open after its parent's death.
+  void leave_to_parent() { socket_ = Descriptor(); }
+
+  // On the shipper's thread, with all signals blocked: in each round, and after the last.
+  void renew(Courier& courier);
+  void disarm();
+
+ private:
+  void leave_will(Courier& courier);
+  void arm(Descriptor socket);
+  void watch();
+  bool queue_words();
+
+  wire::Runtime& runtime_;
+  const std::string job_;
+  Descriptor file_, socket_;
+  wire::LastWords* words_ = nullptr;  // in the file, if there is one
+  std::atomic<std::size_t> openings_{0};
+  std::thread watcher_;
+  wire::Address peer_;
+  wire::SourceId source_ = 0;
+  bool dialling_ = false;
+  Nanos due_ = 0;  // the next renewal, or the next try at a peer
+  const Nanos began_;
+};
+
+}  // namespace holdup::client

@@ -1,0 +1,28 @@
+#include "wire/will.hpp"
+
+#include <cstring>
+#include <set>
+
+namespace holdup::wire {
+
+std::optional<Statement> Will::stop(Nanos ended_at) const {
+  constexpr std::uint32_t kNewsForSeconds = 2;  // a worker that was opened earlier is known from its segments
+  LastWords words;
+  std::memcpy(&words, blobs.front().view().data(), sizeof words);
+  if (words.mark != LastWords().mark) return std::nullopt;
+  if (words.polled.front().revents != POLLIN && words.exits_as_stopped == 0) return std::nullopt;
+  std::set<WorkerId> opened;
+  for (const auto& [worker, second] : words.openings) {
+    if (second != 0 && words.second - second <= kNewsForSeconds) opened.insert(worker);
+  }
+  Statement stop{.kind = Statement::Kind::stop,
+                 .source = source,
+                 .launch = launch,
+                 .deadline = window_at(ended_at) + kHelloWindows,
+                 .coordinated = words.has_vouched != 0,
+                 .stopped_at = ended_at};
+  for (const WorkerId worker : opened) stop.lives.push_back({worker, LifeState::terminated});
+  return stop;
+}
+
+}  // namespace holdup::wire
