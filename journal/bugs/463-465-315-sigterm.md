@@ -45,6 +45,9 @@ The peer at the other end files a new statement, `stop`. Unlike the witness's go
 and the subreaper's stop read as a crash. `Stopping.BySigtermIsStatedAndStillKills` runs in every build again, and `Attend.AStop*` has the rules.
 
 I first left the will at the start of the shipper's next round, which was too late for a job that was stopped just after its first acknowledgement.
+The restored test then found that a worker whose end had been delivered, but was in no watermark yet, became `terminated`.
+
+All ten scripts above pass, as do their controls, `sigterm_gives_false_complete --new` and `mpi_sigterm_pages --mpirun`.
 
 ## Cost
 

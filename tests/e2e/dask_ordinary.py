@@ -55,6 +55,10 @@ def apply(model: Any) -> object:
     return model(1)
 
 
+def denoise(block: Any) -> Any:
+    return block
+
+
 def fail(password: str) -> None:
     time.sleep(0.5)
     raise ValueError(password)
@@ -65,6 +69,10 @@ def results(client: Any) -> Iterator[object]:
     client.submit(seed).result()
     for argument in (list(range(1000)), [Costly()], words, words.to_frame()):
         yield client.submit(draw, argument, pure=False).result()
+
+    blocks = dask.array.random.default_rng(0).random(4, chunks=2)
+    for given in (blocks, blocks.persist()):  # the first is fused, which leaves aliases with the stage's prefix
+        yield given.map_blocks(denoise, dtype=float).compute()
 
     for function in (Scorer(f"postgres://app:{SECRET}@db"), Bare(SECRET)):
         yield client.gather(client.map(function, range(2))), client.submit(functools.partial(function, 1)).result()

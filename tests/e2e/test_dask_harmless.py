@@ -27,18 +27,22 @@ def test_results_and_random_numbers_are_the_same(printed: dict[str, str]) -> Non
     assert printed["recorded"] == printed["plain"] != ""
 
 
-@pytest.mark.parametrize(
-    "name, task", [("seceded", "lambda s: (distributed.secede(), time.sleep(s))"), ("coroutine", "asyncio.sleep")]
-)
-def test_reports_say_when_only_unrecorded_tasks_run(
-    shared_cluster: Cluster, tmp_path: Path, name: str, task: str
-) -> None:
+UNRECORDED = {
+    "seceded": "client.submit(lambda: (distributed.secede(), time.sleep(600)))",
+    "coroutine": "client.submit(asyncio.sleep, 600)",
+    "short-coroutines": "client.map(asyncio.sleep, [0.2] * 1000, pure=False)",
+    "actor": "client.submit(asyncio.Event, actor=True).result().wait()",
+}
+
+
+@pytest.mark.parametrize("name", UNRECORDED)
+def test_reports_say_when_only_unrecorded_tasks_run(shared_cluster: Cluster, tmp_path: Path, name: str) -> None:
     with Dask(
         conda("dask"), tmp_path / name, shared_cluster.environment | FROM_CHECKOUT | {"HOLDUP_JOB": name}
     ) as dask:
         dask.start_scheduler()
         dask.add_worker("worker")
-        dask.ask(f"import asyncio, time; distributed.fire_and_forget(client.submit({task}, 600)); time.sleep(1)")
+        dask.ask(f"import asyncio, time; distributed.fire_and_forget({UNRECORDED[name]}); time.sleep(1)")
         report = shared_cluster.wait_for_report(name, lambda each: "dropped" in str(each["missing"]), START_S)
     assert [entry["worker"] for entry in report["missing"] if entry["reason"] == "dropped"] == [0]
 
@@ -49,5 +53,8 @@ def test_no_secret_is_in_a_report_an_export_a_metric_or_a_stored_file(shared_clu
     assert b"swordfish" not in shared_cluster.peers[0].get("/metrics").body
     events = map(json.loads, (shared_cluster.directory / "export.jsonl").read_text().splitlines())
     ops = {event.get("op", "") for event in events}
-    assert {"embed", "len", "fail", "draw", "itemgetter", "Scorer"} <= {op.partition(" #")[0] for op in ops}
+    assert {"embed", "fail", "draw", "denoise"} <= ops
+    numbered = [op.split(" #") for op in ops if "#" in op]
+    assert {name for name, _ in numbered} == {"itemgetter", "Scorer", "Bare", "len"}
+    assert all(0 <= int(number) < 256 for _, number in numbered), "more than a byte could give a text away"
     assert sum(op.startswith("Bare #") for op in ops) > 1, "stages that Dask tells apart must stay apart"

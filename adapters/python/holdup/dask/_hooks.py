@@ -14,7 +14,8 @@ Message = dict[str, Any]
 WELCOME, PEERS, BATCH = "holdup-welcome", "holdup-peers", "holdup-batch"
 # What such a worker says of itself when it registers. The number rises whenever those operations change.
 ANNOUNCEMENT, PROTOCOL = "holdup", 1
-RECORDED_TASKS = "holdup_recorded_tasks"  # a metric in its heartbeats: how many of its running tasks are recorded
+# Metrics in its heartbeats, which count work that runs or has just ended. Dask itself tells of other tasks that run.
+RECORDED_WORK, OTHER_WORK = "holdup_recorded_work", "holdup_other_work"
 
 guard = Guard("Dask")
 

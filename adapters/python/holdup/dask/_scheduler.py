@@ -4,19 +4,17 @@ from __future__ import annotations
 
 import os
 import sys
-import time
 from dataclasses import dataclass
 from typing import Any
 
 from holdup.dask._calls import Calls
 from holdup.dask._event_loop import NUMBERS_PER_WORKER, SCHEDULER, EventLoop, open_job
 from holdup.dask._hooks import ANNOUNCEMENT, BATCH, PEERS, PROTOCOL, WELCOME, Message, guard
-from holdup.dask._hooks import RECORDED_TASKS, is_failure, surround, surrounded_coroutine
+from holdup.dask._hooks import OTHER_WORK, RECORDED_WORK, is_failure, surround, surrounded_coroutine
 from holdup.dask._labels import Labels
 from holdup.dask._stream import Stream
 
 _UNFINISHED = ("waiting", "queued", "no-worker", "processing")
-_BLIND_AFTER_S = 1
 _BLOCKS = 2**31 // NUMBERS_PER_WORKER - 1
 
 
@@ -37,7 +35,6 @@ class SchedulerRecorder:
         self._members: dict[str, _Member] = {}  # by address
         self._numbers: dict[str, int] = {}  # of the members
         self._joined = 0
-        self._saw_work_at = 0.0
         self._labels = Labels(scheduler.tasks)
         self._job = open_job(self._name, scheduler.id)
         if self._job:
@@ -70,15 +67,14 @@ class SchedulerRecorder:
         # A vouch for such a worker would have it accused of silence, so its events count as the scheduler's losses.
         if unrecorded := sum(not _is_recorded(worker) for worker in self._scheduler.workers.values()):
             self._loop.worker.lost(unrecorded)
-        if time.monotonic() > self._saw_work_at + _BLIND_AFTER_S:
-            self._tell_of_unrecorded_tasks()
+        self._tell_of_unrecorded_tasks()
 
     def _tell_of_unrecorded_tasks(self) -> None:
         """If only such tasks run, as coroutines and those that have seceded, the cluster would seem to be starved."""
-        workers = self._scheduler.workers.values()
-        if any(worker.metrics.get(RECORDED_TASKS) for worker in workers):
+        workers = [worker for worker in self._scheduler.workers.values() if OTHER_WORK in worker.metrics]
+        if any(worker.metrics[RECORDED_WORK] for worker in workers):
             return
-        if unrecorded := sum(len(worker.executing) for worker in workers if RECORDED_TASKS in worker.metrics):
+        if unrecorded := sum(len(worker.executing) + worker.metrics[OTHER_WORK] for worker in workers):
             self._loop.worker.lost(unrecorded)
 
     @guard.hook
@@ -129,7 +125,6 @@ class SchedulerRecorder:
 
     @guard.hook
     def _receive_batch(self, worker: str, seq: int, tasks: int) -> None:
-        self._saw_work_at = time.monotonic()
         if (member := self._members.get(worker)) and member.stream:
             member.stream.receive(seq, "schedule")
             self._loop.worker.add_records(tasks)

@@ -48,7 +48,7 @@ class Threads:
         self._free = list(range(NUMBERS_PER_WORKER - 1, 0, -1))
         self._finished: dict[Hashable, Thread] = {}  # by task, until the event loop hears of it
         self._handovers = itertools.count()
-        self._ops: dict[str, Operator] = {}  # by the tasks' prefix
+        self._ops: dict[tuple[str, type], Operator] = {}
 
     def begin_task(self, task: Any, label: Label) -> Thread | None:
         """On the task's thread, as is `end_task`."""
@@ -81,11 +81,13 @@ class Threads:
         self._loop.worker.send(thread.number, TASK_CHANNEL, seq)
         thread.worker.recv(self._loop.number, TASK_CHANNEL, seq)
 
-    def hand_back(self, key: Hashable) -> None:
+    def hand_back(self, key: Hashable) -> bool:
+        """Returns whether the task was recorded to its end."""
         if (thread := self._finished.pop(key, None)) and thread.thread in self._threads:
             seq = next(self._handovers)
             thread.worker.send(self._loop.number, TASK_CHANNEL, seq)
             self._loop.worker.recv(thread.number, TASK_CHANNEL, seq)
+        return thread is not None
 
     def secede(self, key: Hashable) -> None:
         """The task's thread has left the pool, usually to wait for other tasks."""
@@ -104,10 +106,11 @@ class Threads:
                 self._loop.job._tell_stack(thread.number, stack, thread.thread.native_id)
 
     def _op_of(self, task: Any) -> Operator:
-        if (op := self._ops.get(task.prefix)) is None:
+        kind = task.prefix, type(task.run_spec)  # an alias or a constant may have a stage's prefix
+        if (op := self._ops.get(kind)) is None:
             if len(self._ops) >= _MOST_PREFIXES:
                 self._ops.clear()
-            op = self._ops[task.prefix] = self._loop.op(operator_of(task.prefix, task.run_spec))
+            op = self._ops[kind] = self._loop.op(operator_of(task.prefix, task.run_spec))
         return op
 
     def _open(self) -> Thread | None:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import functools
+import time
 from collections.abc import Hashable, Sequence
 from importlib import import_module
 from typing import Any
@@ -11,13 +12,14 @@ from typing import Any
 from holdup import Job, Operator
 from holdup.dask._calls import Calls
 from holdup.dask._event_loop import CHORES, SCHEDULER, EventLoop, open_job
-from holdup.dask._hooks import ANNOUNCEMENT, BATCH, PEERS, PROTOCOL, RECORDED_TASKS, WELCOME, Message, guard
-from holdup.dask._hooks import is_failure, surround
+from holdup.dask._hooks import ANNOUNCEMENT, BATCH, PEERS, PROTOCOL, WELCOME, Message, guard
+from holdup.dask._hooks import OTHER_WORK, RECORDED_WORK, is_failure, surround, surrounded_coroutine
 from holdup.dask._labels import Label, forget_others
 from holdup.dask._stream import Stream
 from holdup.dask._threads import Thread, Threads
 
 _WELCOME_DUE_S = 10
+_JUST_NOW_S = 1
 _SHUFFLE_WAITS = frozenset({"_write_to_comm", "_barrier"})  # in these a task waits for other workers
 _TASK_ENDINGS = frozenset({"ExecuteSuccessEvent", "ExecuteFailureEvent", "RescheduleEvent"})
 
@@ -59,7 +61,13 @@ class _Member:
         self._labels: dict[Hashable, Label] = {}
         self._stream = Stream(self._loop, SCHEDULER, worker.batched_stream.comm, {"task-finished", "task-erred"}, len)
         self.threads = Threads(self._loop, name)
-        worker.metrics[RECORDED_TASKS] = lambda _: len(self.threads.busy())
+        self._ended_at = {RECORDED_WORK: 0.0, OTHER_WORK: 0.0}
+        self._actors_calls = 0
+        worker.metrics[RECORDED_WORK] = lambda _: len(self.threads.busy()) + self._has_just_ended(RECORDED_WORK)
+        worker.metrics[OTHER_WORK] = lambda _: self._actors_calls + self._has_just_ended(OTHER_WORK)
+        worker.handlers["actor_execute"] = surrounded_coroutine(
+            worker.handlers["actor_execute"], self._begin_actors_call, self._end_actors_call
+        )
         Calls(worker, self._loop, self._peers)
         _members[self._address] = self
         _hook_modules()
@@ -77,6 +85,17 @@ class _Member:
     def begin_task(self, key: Hashable) -> Thread | None:
         task = self._tasks.get(key)
         return self.threads.begin_task(task, self._labels.pop(key, (None, None))) if task else None
+
+    def _has_just_ended(self, work: str) -> bool:
+        return time.monotonic() < self._ended_at[work] + _JUST_NOW_S
+
+    def _begin_actors_call(self, **_: object) -> bool:
+        self._actors_calls += 1
+        return True
+
+    def _end_actors_call(self, *_: object) -> None:
+        self._actors_calls -= 1
+        self._ended_at[OTHER_WORK] = time.monotonic()
 
     def _hook_spilling(self, buffer: Any) -> None:
         loop = self._loop
@@ -103,7 +122,10 @@ class _Member:
     def _begin_stimulus(self, event: Any = None, *_: object) -> Operator | None:
         kind = type(event).__name__
         if kind in _TASK_ENDINGS:
-            self.threads.hand_back(event.key)
+            if self.threads.hand_back(event.key):
+                self._ended_at[RECORDED_WORK] = time.monotonic()
+            elif kind == "ExecuteSuccessEvent":
+                self._ended_at[OTHER_WORK] = time.monotonic()
             return self._loop.begin()
         if kind in ("PauseEvent", "UnpauseEvent"):
             self._loop.pause_for("memory" if self._worker.status.name == "paused" else None)  # or it is retiring
