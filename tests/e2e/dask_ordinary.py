@@ -70,7 +70,7 @@ def results(client: Any) -> Iterator[object]:
     for argument in (list(range(1000)), [Costly()], words, words.to_frame()):
         yield client.submit(draw, argument, pure=False).result()
 
-    blocks = dask.array.random.default_rng(0).random(4, chunks=2)
+    blocks = dask.array.ones(4, chunks=2)
     for given in (blocks, blocks.persist()):  # the first is fused, which leaves aliases with the stage's prefix
         yield given.map_blocks(denoise, dtype=float).compute()
 
