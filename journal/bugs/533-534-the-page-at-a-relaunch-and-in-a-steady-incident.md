@@ -9,7 +9,7 @@
 | "43x" stood beside "44×". | The text cut factors over ten off, where the page rounds. The text also used exact figures, and the page the report's rounded ones. | The text rounds the published latency. Times in the evidence keep their fractions up to 100 µs. | `VirtualJob.TheTextRoundsTheReportsOwnFigures` |
 | "Fine" stood beside "13 s lost", and "the whole job" was accused. | A standing finding's `lost_ms` is against a pace that the job never had. The last row of the suspects is the test of whether there is any harm. | A standing finding shows its share of the path, and that row says "Harmed". | `test_a_standing_finding_has_lost_nothing_and_the_job_is_not_accused` |
 
-Each test failed without its fix.
+`why` and `top` had the same mistakes. Each test failed without its fix.
 
 **What failed.** My first rule kept a victim only while the path still came out of its wait. A saturated straggler has few such waits in a second, so five victims took turns in ten windows.
 The rule now asks the link whether the victim was woken at all.

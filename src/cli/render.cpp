@@ -264,10 +264,11 @@ std::string render_explanation(const Terminal& terminal, const Json& report) {
   if (suspects.empty()) return title + symptom + "Nothing on the critical path took longer than expected.\n";
   Table table({"SUSPECT", "EXCESS", "TEST", ""});
   for (const Json& suspect : suspects) {
+    const char* outcome = text(suspect, "kind") == "unexplained" ? "harmed" : "accused";
     table.add({suspect.value("label", culprit_and_place(suspect)),
                format_percent(suspect.value("excess", 0.0)),
                fmt::format("{:.2f}", suspect.value("test", 0.0)),
-               {suspect.value("accused", false) ? "accused" : "", Style::alarm}});
+               {suspect.value("accused", false) ? outcome : "", Style::alarm}});
   }
   const std::string key = fmt::format(
       "Excess is the part of the job's time that a suspect took beyond what was expected of it. The test adds that up "
@@ -320,7 +321,7 @@ std::string render_incidents(const Terminal& terminal, const Json& incidents) {
         {api::utc(from),
          {format_duration((to + 1 - from) * kWindowLength) + (ongoing ? ", ongoing" : ""),
           ongoing && !standing ? Style::alarm : Style::plain},
-         lost > 0 ? format_duration(lost) : "",
+         lost > 0 && !standing ? format_duration(lost) : "",
          text(*incident, "job"),
          spaced(verdict.at("kind")) + (standing ? ", standing" : ""),
          {culprit_and_place(verdict) + (others > 0 ? fmt::format(", and {} more", others) : "") + moved, Style::bold},
@@ -351,11 +352,12 @@ std::string waiting_for(const Json& job) {
 
 std::string render_latest(const Terminal& terminal, const Json& job, const Json& report, Nanos now) {
   const Nanos age = std::max(api::report_age(report.at("window"), now), Nanos{0});
-  const bool vanished = has_vanished(job);
-  const std::string when =
-      fmt::format("{:.1f} s ago{}", static_cast<double>(age) / kSecond,
-                  is_running(job) || vanished || job.value("failed", false) ? "" : "; the job has ended");
-  return render_verdict(terminal, report, when, is_running(job)) +
+  // A job's state comes from its reports, so only an early answer tells that the next launch has begun.
+  const bool relaunched = job.contains("generation") && report.at("generation") > job["generation"];
+  const bool vanished = !relaunched && has_vanished(job), runs = relaunched || is_running(job);
+  const std::string when = fmt::format("{:.1f} s ago{}", static_cast<double>(age) / kSecond,
+                                       runs || vanished || job.value("failed", false) ? "" : "; the job has ended");
+  return render_verdict(terminal, report, when, runs) +
          (vanished ? terminal.paragraph(Style::warning, silence(job, now)) : "");
 }
 

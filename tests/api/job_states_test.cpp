@@ -1,4 +1,6 @@
 // A job with no report to show may be starting, late or long over.
+#include <fmt/format.h>
+
 #include "api/fixture.hpp"
 
 namespace holdup::api {

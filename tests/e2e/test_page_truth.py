@@ -179,6 +179,8 @@ def test_a_relaunchs_early_answer_replaces_the_last_launchs_state(
     sees(page, "h1", "Nothing is holding the job up")
     assert "crashed" not in text_of(page, "#verdict")
     assert text_of(page, "#job").strip() == JOB
+    why = subprocess.run([BINARY, "why", "--cluster", peer.url], capture_output=True, text=True)
+    assert "EARLY" in why.stdout and not re.search("crashed|ended", why.stdout), why
 
 
 def test_a_standing_finding_has_lost_nothing_and_the_job_is_not_accused(
@@ -195,3 +197,5 @@ def test_a_standing_finding_has_lost_nothing_and_the_job_is_not_accused(
     sees(page, "#explanation", "the whole job")
     assert "13 s" not in text_of(page, "#incidents") + text_of(page, "#explanation")
     assert "Accused" not in text_of(page, "#explanation")
+    why = subprocess.run([BINARY, "why", "--explain", "--cluster", peer.url], capture_output=True, text=True)
+    assert re.search("the whole job.*harmed", why.stdout), why
