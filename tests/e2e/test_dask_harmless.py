@@ -1,6 +1,7 @@
 """A Dask program gives the same results with the adapter as without it, and keeps its data to itself."""
 
 import json
+import os
 from pathlib import Path
 
 import pytest
@@ -25,6 +26,14 @@ def printed(shared_cluster: Cluster, tmp_path_factory: pytest.TempPathFactory) -
 
 def test_results_and_random_numbers_are_the_same(printed: dict[str, str]) -> None:
     assert printed["recorded"] == printed["plain"] != ""
+
+
+def test_an_argument_with_longer_texts_counts_as_more_input(tmp_path: Path) -> None:
+    with Dask(conda("dask"), tmp_path / "dask", os.environ | FROM_CHECKOUT) as dask:
+        dask.start("sizes", Path(__file__).with_name("dask_sizes.py"))
+        assert dask.processes["sizes"].wait(START_S) == 0, dask.log("sizes")
+    growth = json.loads((tmp_path / "dask/sizes.out").read_text())
+    assert growth and growth == pytest.approx(dict.fromkeys(growth, 4), rel=0.15)
 
 
 UNRECORDED = {

@@ -3,16 +3,18 @@
 from __future__ import annotations
 
 import sys
+from itertools import islice
 from typing import Any
 
 _SAMPLES, _DEEPEST = 10, 3
+_SAMPLED_CELLS = 101  # of an array, whose columns may differ widely
 _CELL_BYTES = 8
 
 
 def input_bytes(task: Any) -> int:
     """Of its dependencies, and of the arrays and collections among its own arguments."""
     size = sum(dependency.nbytes or 0 for dependency in list(task.dependencies))
-    for argument in getattr(task.run_spec, "args", ()):
+    for argument in (*getattr(task.run_spec, "args", ()), *getattr(task.run_spec, "kwargs", {}).values()):
         size += _bytes_of(argument.value if _is(argument, "dask._task_spec", "DataNode") else argument)
     return int(size)
 
@@ -20,14 +22,34 @@ def input_bytes(task: Any) -> int:
 def _bytes_of(value: Any, depth: int = 0) -> int:
     if _is(value, "builtins", "bytes", "bytearray", "str"):
         return sys.getsizeof(value)
+    if _is(value, "builtins", "list", "tuple"):
+        return sys.getsizeof(value) + _bytes_of_all(value[:: max(1, len(value) // _SAMPLES)], len(value), depth)
+    if _is(value, "builtins", "dict", "set", "frozenset"):
+        first = list(islice(value.values() if type(value) is dict else value, _SAMPLES))
+        return sys.getsizeof(value) + _bytes_of_all(first, len(value), depth)
     if _is(value, "numpy", "ndarray"):
-        return int(value.nbytes)
+        cells = value.flat[:: value.size // _SAMPLED_CELLS | 1] if value.dtype.kind == "O" else ()
+        return int(value.nbytes) + _bytes_of_all(cells, value.size, max(depth, _DEEPEST - 1))
     if _is(value, "pandas", "DataFrame", "Series"):
-        return int(value.size) * _CELL_BYTES
-    if _is(value, "builtins", "list", "tuple") and value and depth < _DEEPEST:
-        sample = value[:: max(1, len(value) // _SAMPLES)]
-        return sys.getsizeof(value) + sum(_bytes_of(each, depth + 1) for each in sample) * len(value) // len(sample)
+        return sum(_bytes_of_block(block.values, len(value), depth) for block in value._mgr.blocks)
+    if _is(value, "pyarrow", "Table", "RecordBatch", "ChunkedArray"):
+        return int(value.nbytes)
     return type(value).__basicsize__
+
+
+def _bytes_of_all(sample: Any, count: int, depth: int) -> int:
+    if len(sample) == 0 or depth >= _DEEPEST:
+        return 0
+    return sum(_bytes_of(each, depth + 1) for each in sample) * count // len(sample)
+
+
+def _bytes_of_block(values: Any, rows: int, depth: int) -> int:
+    """A block holds a frame's columns of one type. Asking the frame for a column could change its cache."""
+    if _is(values, "pandas.arrays", "ArrowStringArray", "ArrowExtensionArray"):
+        return int(values.nbytes)
+    if _is(values, "pandas.arrays", "StringArray"):
+        values = values._ndarray
+    return _bytes_of(values, depth) if _is(values, "numpy", "ndarray") else rows * _CELL_BYTES
 
 
 def _is(value: object, module: str, *names: str) -> bool:
