@@ -71,6 +71,7 @@ std::string Proofreader::read(const Report& report) {
     return fmt::format("`{}`, `{}` and \"{}\" beside {}", state, kind, verdict.value("text", ""), fact);
   };
   const bool falls_behind = backlog_grows(report);
+  if (says(verdict, {"could not judge"})) return "the judge failed";
   const bool all_clear = says(verdict, {"nothing to fix", "keeps up", "holds the job up"});
   if ((state == "stopped" || says(verdict, {"The job has made no progress"})) &&
       health.value("throughput", 0.0) >= kUsualThroughput)

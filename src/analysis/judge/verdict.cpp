@@ -108,7 +108,7 @@ std::set<int> find_slow_workers(const std::vector<Finding>& suspects, const Verd
   std::set<int> workers;
   const auto add = [&](const Finding& finding) {
     for (const auto& [worker, receiver] : finding.pieces) {
-      if (receiver == kNobody) workers.insert(worker);
+      if (worker != kNobody && receiver == kNobody) workers.insert(worker);
     }
   };
   std::ranges::for_each(verdict.findings, add);
