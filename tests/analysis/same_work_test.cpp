@@ -190,5 +190,51 @@ TEST(SameWork, TheAdviceNamesNoHostWhileTheMachineIsUnsure) {
   }
 }
 
+// Three workers get eight tasks each every 5 s. Worker 2 comes to be blocked for twice as long again in each.
+TEST(SameWork, ASecondWithoutWorkSaysNothingOfAWorkersCore) {
+  Script script(4);
+  for (Nanos batch = 0; batch < ms(70'000); batch += ms(5000)) {
+    script.run(0, batch, "plan");
+    for (WorkerId id = 1; id < 4; ++id) {
+      const Nanos task = id == 2 && batch >= ms(25'000) ? ms(300) : ms(100), done = batch + kHop + 8 * task + id;
+      script.wait(id, batch);
+      script.message(0, batch + id, id, batch + kHop);
+      for (int i = 0; i < 8; ++i) {
+        script.run(id, batch + kHop + i * task, "look up", 5);
+        script.output(id, batch + kHop + (i + 1) * task, 5, (i + 1) * task);
+      }
+      script.message(id, done, 0, done + kHop);
+      script.wait(id, done);
+      script.wait(0, done + kHop);
+      for (Nanos now = batch; now < batch + ms(5000); now += kSliceLength)
+        script[id].vitals[now] = {.cpu_ns = now < done ? ms(1) : 0, .run_queue_ns = 0};
+    }
+    script.wait(0, batch + kHop);
+  }
+  const std::vector<Json> all = reports(script, 70);
+  EXPECT_THAT(answers(all, 30), Contains("slower slow_worker 2"));
+  for (const Json& report : all) EXPECT_NE(report["verdict"].value("cause", ""), "slow_core") << report["window"];
+  EXPECT_EQ(restarts_advised(all), 0);
+}
+
+// Each rank computes for 2 s. Rank 1 comes to be blocked for 3 s before that, in the same run.
+TEST(SameWork, ARunThatIsBlockedAndThenComputesHasNoSlowCore) {
+  constexpr Nanos kOnset = ms(20'000);
+  Ranks ranks = computing([](WorkerId id, Nanos now) { return id == 1 && now >= kOnset ? ms(5000) : ms(2000); });
+  ranks.count = 4;
+  Script script = ranks.write(70);
+  for (Nanos now = 0; now < ms(70'000); now += kSliceLength) {
+    const Nanos in_step = (now - kOnset) % ms(5000);
+    for (WorkerId id = 0; id < 4; ++id) {
+      const bool computes = now < kOnset || (id == 1 ? in_step >= ms(3000) : in_step < ms(2000));
+      script[id].vitals[now] = {.cpu_ns = computes ? ms(99) : 0, .run_queue_ns = 0};
+    }
+  }
+  const std::vector<Json> all = reports(script, 70);
+  for (const Json& report : std::span(all).subspan(35))
+    EXPECT_NE(report["verdict"].value("cause", ""), "slow_core") << report["window"];
+  EXPECT_EQ(restarts_advised(all), 0);
+}
+
 }  // namespace
 }  // namespace holdup::analysis

@@ -109,6 +109,18 @@ bool spares_other_work(const Case& now, const Finding& finding) {
   return spared > (spares_records ? usual / 5 : 0);
 }
 
+// A worker's time is known to have gone on its core only if the window's signs are those of its slow runs. It may have
+// had nothing to do, or be in another part of a long run than that in which it was blocked.
+bool shows_its_runs(const Case& now, const Finding& finding) {
+  const WorkerFacts& worker = now.seen.workers[finding.witness.first];
+  const auto runs_it = [&](const OpUse& use) { return now.seen.ops[use.op] == finding.op && use.busy >= kScheduling; };
+  const auto was_blocked = [&](const Track& track) {
+    return track.finding().cause == Cause::blocked && track.finding().overlaps(finding);
+  };
+  const bool is_long = std::max(worker.longest_run(), now.seen.running_for(worker)) > kPatience;
+  return std::ranges::any_of(worker.uses, runs_it) && !(is_long && std::ranges::any_of(now.before.tracks, was_blocked));
+}
+
 void find_in_worker(const Case& now, Finding& finding) {
   const WorkerFacts& worker = now.seen.workers.at(finding.witness.first);
   const Losses own = losses_of(worker);
@@ -143,7 +155,7 @@ void find_in_worker(const Case& now, Finding& finding) {
     finding.cause_part = std::min(kOne, of_window(*own[kContention]));
     return;
   }
-  if (!own.back()) return;
+  if (!own.back() || (!finding.certain && finding.culprit.is_accused() && !shows_its_runs(now, finding))) return;
   if (finding.certain) {
     finding.cause = Cause::stuck;
   } else if (const Nanos half = times(time_lost(worker, evidence), kAlike);
