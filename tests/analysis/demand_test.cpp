@@ -95,5 +95,14 @@ TEST(Demand, ATaskThatHangsInANewStageGetsNoAllClear) {
   EXPECT_THAT(answers(with_hung_task(1), 21), testing::Each(Not(testing::StartsWith("fine"))));
 }
 
+TEST(Demand, APauseDoesNotMakeAHarmedPaceTheUsual) {
+  for (const Nanos afterwards : {ms(40), ms(250)}) {
+    const std::vector<Json> all =
+        on_demand({{0, 14, {.usual = ms(40)}}, {15, 26, {.usual = ms(250)}}, {40, 56, {.usual = afterwards}}}, 56);
+    EXPECT_THAT(answers(all, 36, 40), kWell);
+    EXPECT_THAT(answers(all, 45), ElementsAre(afterwards == ms(40) ? "fine none" : "slower slow_operator join"));
+  }
+}
+
 }  // namespace
 }  // namespace holdup::analysis

@@ -5,8 +5,13 @@
 namespace holdup::analysis {
 namespace {
 
-// A shorter rest may be part of the job's step.
-constexpr Nanos kLongRest = kLearning * kWindowLength;
+// A shorter rest may be part of the job's step. A harmed job may also be paused while somebody tries to mend it.
+Nanos longest_pause(const Case& now) {
+  const Incident& incident = now.before.incident;
+  const bool harmed =
+      incident.began != 0 && incident.calm <= kRateSteps && !incident.standing && incident.finding.confirmed;
+  return std::max((harmed ? kIncidentGap : kLearning) * kWindowLength, now.overdue());
+}
 
 const WorkerFacts* find_dispatcher(const Case& now) {
   if (!now.seen.spec.is_elastic()) return nullptr;
@@ -138,8 +143,9 @@ void allow_for_demand(const Case& now, Verdict& verdict) {
   const WorkerFacts* dispatcher = find_dispatcher(now);
   if (dispatcher == nullptr || now.is_blind() || std::ranges::any_of(verdict.findings, is_in_a_machine)) return;
   const bool rests = is_at_rest(now);
-  const bool rests_long = rests && now.seen.waiting_for(*dispatcher) >= std::max(kLongRest, now.overdue());
-  if (rests && !rests_long && may_be_lack_of_work(verdict)) {
+  const bool rests_long = rests && now.seen.waiting_for(*dispatcher) >= longest_pause(now);
+  const bool has_paused = now.seen.waiting_for(*dispatcher) >= std::max(kRateSteps * kWindowLength, now.overdue());
+  if (rests && !rests_long && (has_paused || may_be_lack_of_work(verdict))) {
     verdict = {.health = Verdict::Health::fine, .next = now.before};
     verdict.next.members = now.members;
     verdict.next.arrears = now.arrears;
