@@ -55,7 +55,7 @@ def apply(model: Any) -> object:
     return model(1)
 
 
-def denoise(block: Any) -> Any:
+def denoise(block: Any, *_: object) -> Any:
     return block
 
 
@@ -70,9 +70,9 @@ def results(client: Any) -> Iterator[object]:
     for argument in (list(range(1000)), [Costly()], words, words.to_frame()):
         yield client.submit(draw, argument, pure=False).result()
 
-    blocks = dask.array.ones(4, chunks=2)
-    for given in (blocks, blocks.persist()):  # the first is fused, which leaves aliases with the stage's prefix
-        yield given.map_blocks(denoise, dtype=float).compute()
+    blocks = dask.array.arange(4, chunks=2)
+    for is_fused in (True, False):  # fusing leaves aliases with the stage's prefix
+        yield blocks.map_blocks(denoise, is_fused, dtype=int).compute(optimize_graph=is_fused)
 
     for function in (Scorer(f"postgres://app:{SECRET}@db"), Bare(SECRET)):
         yield client.gather(client.map(function, range(2))), client.submit(functools.partial(function, 1)).result()

@@ -76,7 +76,7 @@ def test_a_job_with_a_malformed_setting_runs_as_if_turned_off(setting: dict[str,
 
 def test_every_event_is_counted_beside_a_reader_of_the_time_and_after_a_stack_overflow() -> None:
     nobody = {"HOLDUP_CLUSTER": f"127.0.0.1:{free_ports(1)}"}
-    assert java(os.environ | nobody, PROGRAMS / "Mishaps.java").split() == ["100000"] * 2
+    assert java(os.environ | nobody, PROGRAMS / "Mishaps.java").split() == ["100000", "0", "100000"]
 
 
 def test_it_loads_no_library_when_turned_off() -> None:

@@ -25,6 +25,24 @@ def test_a_test_that_completes_nothing_begins_no_run(bench: Bench) -> None:
     assert sum(event["ev"] == "run" for event in bench.events()) < 20
 
 
+@pytest.mark.parametrize("case", ["probes", "buckets", "rounds"])
+def test_polls_that_succeed_begin_runs_only_as_the_program_comes_round(bench: Bench, case: str) -> None:
+    bench.run(OPEN_MPI, "./overlap", case)
+    runs = sum(event["ev"] == "run" for event in bench.events())
+    assert runs >= 200 if case == "rounds" else runs < 20
+
+
+def test_collectives_divide_the_work_of_a_rank_that_does_not_test_them(bench: Bench) -> None:
+    bench.run(OPEN_MPI, "./overlap", "starts")
+    times = [event["t"] for event in bench.events() if event["ev"] == "run" and event["worker"] == 0]
+    assert sum(later - time >= 45_000_000 for time, later in zip(times, times[1:])) >= 5
+
+
+def test_a_test_of_all_of_many_requests_does_not_look_at_each(bench: Bench) -> None:
+    assert bench.run(OPEN_MPI, "./overlap", "all")[0] == "quick\n" * 2
+    assert sum(event["ev"] == "recv" for event in bench.events()) == 2 * 10_000
+
+
 def test_a_wait_for_any_of_many_requests_does_not_look_at_each(bench: Bench) -> None:
     assert bench.run(OPEN_MPI, "./overlap", "many", ranks=1)[0] == "quick\n"
 

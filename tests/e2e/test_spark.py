@@ -175,17 +175,19 @@ def test_an_application_rests_though_its_listener_missed_events(shared_cluster: 
         assert any(event["ev"] == "lost" for event in wait_for(once_it_rests, "no backlog"))
 
 
-@pytest.mark.parametrize("status", [0, 1])
+@pytest.mark.parametrize("status, how", [(0, "at-once"), (1, "at-once"), (1, "stopped"), (1, "slowly")])
 def test_a_python_program_that_starts_spark_ends_only_if_it_succeeds(
-    shared_cluster: Cluster, tmp_path: Path, status: int
+    shared_cluster: Cluster, tmp_path: Path, status: int, how: str
 ) -> None:
     def is_over(report: Json) -> bool:
         rows = {row["worker"]: row.get("ended", False) for row in report["workers"]}
-        return len(rows) > 1 and all(ended for worker, ended in rows.items() if worker != 0)
+        # A failure is known only when Python has exited, which may be in a later window.
+        is_known = report["missing"] or (status == 0 and rows.get(0))
+        return bool(is_known) and len(rows) > 1 - status and all(ended for worker, ended in rows.items() if worker != 0)
 
     with Spark(tmp_path, shared_cluster.environment, OLDER) as spark:
         # It is not collected meanwhile, as older kernels then forget its status.
-        spark.python(name := f"status-{status}", ROOT / "tests/data/spark/standalone.py", name, PLUGIN, status)
+        spark.python(name := f"{how}-{status}", ROOT / "tests/data/spark/standalone.py", name, PLUGIN, status, how)
         last = shared_cluster.wait_for_report(name, is_over, PATIENCE_S)
     assert last["missing"] == [{"worker": 0, "reason": "silent"}] * status
 

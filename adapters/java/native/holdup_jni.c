@@ -80,8 +80,6 @@ NATIVE(jbyteArray, problem, jlong job) {
 }
 
 NATIVE(jint, operator, jlong job, jbyteArray name) { return (jint)holdup_operator(JOB, TEXT(name)); }
-NATIVE(jlong, now, jlong job) { return holdup_now(JOB); }
-
 NATIVE(jlong, openWorker, jlong job, jint number, jbyteArray name, jbyteArray process, jbyteArray host) {
   return (jlong)holdup_worker_open(JOB, number, TEXT(name), TEXT(process), TEXT(host));
 }

@@ -1,5 +1,7 @@
 #include "activity.hpp"
 
+#include <algorithm>
+
 namespace holdup::mpi {
 
 void Activity::lend_until_work() {
@@ -55,7 +57,18 @@ void Activity::block_followed(std::optional<Nanos> since, Site site, const Cause
 void Activity::run(Nanos time, Site site) {
   if (!follows_thread()) return;
   holdup_run_at(worker_, time, sites_.op(site), 0);
+  running_site_ = site;
+  tested_.clear();
   wake(time);
+}
+
+bool Activity::has_tested(const void* place) const {
+  constexpr std::size_t kMostPlaces = 256;  // a program may never use one again
+  return tested_.size() >= kMostPlaces || std::ranges::count(tested_, place) > 0;
+}
+
+void Activity::note_tested(const void* place) {
+  if (follows_thread()) tested_.push_back(place);
 }
 
 void Activity::wake(Nanos time) {

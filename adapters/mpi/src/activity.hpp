@@ -1,5 +1,6 @@
 // A rank's timeline. Every blocking call ends in one run, whether or not it had to wait, so that ranks which do the
-// same have the same number of runs, and their times can be compared.
+// same have the same number of runs, and their times can be compared. Which tests succeed depends on who is ahead, so
+// they divide a rank's work as little as they can.
 #pragma once
 
 #include <pthread.h>
@@ -63,6 +64,11 @@ class Activity {
   // The same for the thread that is followed, from any thread. By default the wait begins now.
   void block_followed(std::optional<Nanos> since, Site site, const Cause& cause);
   void run(Nanos time, Site site);
+  Site running_site() const { return running_site_; }
+  // Whether a test has completed a request that the program keeps here, since this run began. If another does, the
+  // program has gone round its loop with no call that blocks.
+  bool has_tested(const void* place) const;
+  void note_tested(const void* place);
   // The rank entered the collective at `time` and was not held there, so other members may depend on it but it
   // depends on none of them. That is said by a wait of no length in a collective of its own. A run follows.
   void pass(Nanos time, Site site, const Cause& collective);
@@ -89,6 +95,8 @@ class Activity {
   bool waiting_ = false;
   Nanos waiting_since_ = 0, waited_ = 0;
   Cause cause_;
+  Site running_site_ = nullptr;
+  std::vector<const void*> tested_;  // in this run
   Polling polling_;
   Site poll_site_ = nullptr, wait_site_ = nullptr;
   Cause poll_cause_;

@@ -8,20 +8,21 @@ using namespace holdup::mpi;
 
 namespace {
 
-// A loop that takes so many requests as they come would look each up at every turn. It waits for anything instead.
+// A loop that tests so many requests, or takes them as they come, would look each up at every turn. They are looked up
+// as they complete instead, and a call that needs any one of them waits for anything.
 constexpr int kMostLookedUp = 64;
-enum class Needs : std::uint8_t { any, all };
+enum class Calls : std::uint8_t { often, once };
 
 // The requests of one call. Unless it is `watched`, the call must go straight to MPI.
 class Completion {
  public:
   // `wanted` has room for `statuses`, or is null.
   Completion(Site site, int count, const MPI_Request* handles, MPI_Status* wanted, int statuses,
-             Needs needs = Needs::any)
-      : site_(site), statuses_(wanted) {
+             Calls calls = Calls::often)
+      : site_(site), handles_(handles), statuses_(wanted) {
     if (handles == nullptr || count <= 0) return;
     watched = record([&](Rank& rank) {
-      if (needs == Needs::any && count > kMostLookedUp) {
+      if (calls == Calls::often && count > kMostLookedUp) {
         deferred_.assign(handles, handles + count);
         kept_before_ = rank.kept();
       } else {
@@ -31,8 +32,9 @@ class Completion {
         }
       }
       if (wanted != nullptr) return;
-      own_statuses_.resize(statuses);
-      statuses_ = own_statuses_.data();
+      statuses_ = std::pmr::polymorphic_allocator<MPI_Status>(&memory_).allocate(statuses);
+      has_own_statuses_ = true;
+      if (deferred_.empty()) std::fill_n(statuses_, statuses, MPI_Status{});
     });
   }
 
@@ -46,7 +48,7 @@ class Completion {
 
   template <class Call>
   int wait_for_all(Call call) {
-    if (!own_statuses_.empty()) leave_failures_alone();
+    if (has_own_statuses_) leave_failures_alone();
     return wait(call, [&](Watch& watch) {
       // A request that the library does not know may be of a kind that is freed while it looks.
       for (const bool known : {true, false}) {
@@ -72,6 +74,7 @@ class Completion {
 
   // Notes which request a poll still lacks, so that the one which came last is known in the end.
   Cause first_incomplete() {
+    if (!deferred_.empty()) return first_incomplete_of_many();
     const auto found = std::ranges::find_if(entries_, [](const Entry& entry) {
       return entry.request && entry.request->active && !is_complete(entry.handle);
     });
@@ -93,8 +96,10 @@ class Completion {
   // The requests at `indices` are complete, and their statuses are in the same order.
   void some_done(int code, const int* count, const int* indices) {
     finish([&](const Rank& rank, auto& done) {
+      int first = 0;
       for (int i = 0; !is_refusal(code) && i < *count; ++i) {
         if (indices[i] < 0) continue;
+        if (done.empty()) first = indices[i];
         if (indices[i] < std::ssize(deferred_)) {
           MPI_Request handle = deferred_[indices[i]];
           entries_.push_back({handle, rank.find_older(handle, kept_before_)});
@@ -103,16 +108,19 @@ class Completion {
           done.push_back(completed(indices[i], i));
         }
       }
+      return first;
     });
   }
 
   void all_done(int code) {
-    finish([&](const Rank& /*rank*/, auto& done) {
+    finish([&](const Rank& rank, auto& done) {
+      for (MPI_Request handle : deferred_) entries_.push_back({handle, rank.find_older(handle, kept_before_)});
       for (int i = 0; i < std::ssize(entries_); ++i) {
         if (code != MPI_SUCCESS && (code != MPI_ERR_IN_STATUS || is_pending(i))) continue;
         done.push_back(completed(i, i));
         if (last_ < 0 ? entries_[i].was_lacked() : i == last_) std::swap(done.front(), done.back());
       }
+      return 0;
     });
   }
 
@@ -127,6 +135,20 @@ class Completion {
     std::shared_ptr<Request> request;
     std::optional<MPI_Status> status;  // if it was complete before the call
   };
+
+  // An earlier request that was lacked keeps its mark, and the last with one counts.
+  Cause first_incomplete_of_many() {
+    const auto is_lacked = [](MPI_Request handle) { return handle != nullptr && !is_complete(handle); };
+    const auto lacked = std::ranges::find_if(deferred_, is_lacked);
+    if (lacked == deferred_.end()) return {};
+    Cause cause;
+    record([&](const Rank& rank) {
+      const Entry entry{*lacked, rank.find(*lacked)};
+      if (entry.request) entry.request->lacked = true;
+      cause = entry.cause();
+    });
+    return cause;
+  }
 
   template <class Call, class Await>
   int wait(Call call, Await await) {
@@ -161,32 +183,34 @@ class Completion {
     return {entry.request.get(), entry.handle, statuses_ != nullptr ? statuses_ + status : own};
   }
 
+  // `list` returns the index of the first request that it lists.
   template <class List>
   void finish(List list) {
     record([&](Rank& rank) {
       std::pmr::vector<Completed> done(&memory_);
-      list(rank, done);
+      const int first = list(rank, done);
       std::erase_if(done, [](const Completed& one) {
         return one.handle == MPI_REQUEST_NULL || (one.request != nullptr && !one.request->active);
       });
       // A loop may test a request that is long done, between pieces of work or beside one that it still waits for.
       if (done.empty() && (!is_wait_ || rank.activity.polling())) return;
       rank.activity.stop_polling(entered_);
-      rank.complete(now(), site_, done);
+      rank.complete(now(), site_, done, is_wait_ || rank.activity.has_tested(handles_ + first));
+      if (!is_wait_) rank.activity.note_tested(handles_ + first);
     });
   }
 
   Site site_;
+  const MPI_Request* handles_;
   Nanos entered_ = now();
   MPI_Status* statuses_;
-  bool is_wait_ = false;
+  bool is_wait_ = false, has_own_statuses_ = false;
   std::vector<MPI_Request> deferred_;  // if there are any, `entries_` has only those that have completed
   std::uint64_t kept_before_ = 0;
   int last_ = -1;  // the request that came last
   alignas(std::max_align_t) std::byte stack_[2048];
   std::pmr::monotonic_buffer_resource memory_{stack_, sizeof stack_, std::pmr::new_delete_resource()};
   std::pmr::vector<Entry> entries_{&memory_};
-  std::pmr::vector<MPI_Status> own_statuses_{&memory_};
 };
 
 constexpr int kFirst = 0, kOne = 1;
@@ -202,7 +226,7 @@ int MPI_Wait(MPI_Request* request, MPI_Status* status) {
 }
 
 int MPI_Waitall(int count, MPI_Request requests[], MPI_Status statuses[]) {
-  Completion call(HOLDUP_CALL_SITE, count, requests, statuses, count, Needs::all);
+  Completion call(HOLDUP_CALL_SITE, count, requests, statuses, count, Calls::once);
   if (!call.watched) return PMPI_Waitall(count, requests, statuses);
   const int code = call.wait_for_all([&] { return PMPI_Waitall(count, requests, call.statuses()); });
   call.all_done(code);
@@ -236,7 +260,7 @@ int MPI_Test(MPI_Request* request, int* flag, MPI_Status* status) {
 }
 
 int MPI_Testall(int count, MPI_Request requests[], int* flag, MPI_Status statuses[]) {
-  Completion call(HOLDUP_CALL_SITE, count, requests, statuses, count, Needs::all);
+  Completion call(HOLDUP_CALL_SITE, count, requests, statuses, count);
   if (!call.watched || flag == nullptr) return PMPI_Testall(count, requests, flag, statuses);
   const int code = PMPI_Testall(count, requests, flag, call.statuses());
   *flag != 0 ? call.all_done(code) : call.poll_failed(call.first_incomplete());

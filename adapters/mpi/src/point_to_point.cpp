@@ -271,12 +271,14 @@ int probe(int source, int tag, MPI_Comm comm, const int* found, bool takes, MPI_
     }
     activity.stop_polling(entered);
     const Nanos time = now();
+    // A program may find one message any number of times. Its receive begins a run.
+    const bool begins_run = found == nullptr || takes || activity.waiting();
     if (code == MPI_SUCCESS) {
       Posting posting{status->MPI_SOURCE, status->MPI_TAG};
       Communicator& communicator = *request.communicator;
       activity.take(time, takes ? communicator.receive(posting) : communicator.probe(*status));
     }
-    activity.run(time, site);
+    if (begins_run) activity.run(time, site);
   });
   return code;
 }

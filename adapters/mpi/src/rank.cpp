@@ -94,6 +94,8 @@ void Rank::start(Nanos time, Request& request, MPI_Request handle) {
     request.communicator->post(request.posting);
   } else {
     request.round = request.communicator->next_collective();
+    // A test will divide the work of the rank that is last in this round, so the others' has to be divided too.
+    if (!activity.waiting()) activity.run(time, activity.running_site());
   }
 }
 
@@ -123,7 +125,8 @@ void Rank::end_wait(Nanos time, Site site, const Completed& waker) {
   if (request.kind == Kind::collective) request.active = false;
 }
 
-void Rank::complete(Nanos time, Site site, std::span<const Completed> requests) {
+void Rank::complete(Nanos time, Site site, std::span<const Completed> requests, bool begins_run) {
+  if (!begins_run && !activity.waiting()) site = activity.running_site();
   for (const Completed& completed : requests) {
     if (is_active(completed, Kind::receive) && completed.status != nullptr) {
       completed.request->posting->learn(*completed.status);
@@ -143,7 +146,7 @@ void Rank::complete(Nanos time, Site site, std::span<const Completed> requests) 
     request->active = false;
     if (!request->persistent && completed.handle != MPI_REQUEST_NULL) forget(completed.handle, *request);
   }
-  if (!running) activity.run(time, site);
+  if (!running && begins_run) activity.run(time, site);
 }
 
 void Rank::forget(MPI_Request handle, Request& request) {

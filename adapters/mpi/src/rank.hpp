@@ -61,7 +61,8 @@ class Rank {
   Request& keep(MPI_Request handle, Request request);
   void start(Nanos time, Request& request, MPI_Request handle);
   // Takes the messages, ends the wait and begins a run. If the rank waited, the first request is what it waited for.
-  void complete(Nanos time, Site site, std::span<const Completed> requests);
+  // Without `begins_run`, a rank that did not wait goes on with its run.
+  void complete(Nanos time, Site site, std::span<const Completed> requests, bool begins_run = true);
   void forget(MPI_Request handle, Request& request);
 
   // A large immediate receive has been posted. Looking for its message would make progress that the program did not

@@ -1,8 +1,12 @@
 import holdup.Job;
 import holdup.Options;
 import holdup.Worker;
+import java.lang.management.ManagementFactory;
 
-/** Prints how many of 100,000 events are counted, beside a thread that reads the time and after stack overflows. */
+/**
+ * Prints how many of 100,000 events are counted, beside a thread that reads the time and after stack overflows. In
+ * between, it prints how often recording was blocked by that thread.
+ */
 public final class Mishaps {
   private static final Job JOB = Job.open("mishaps", 1, new Options().quiet());
   private static final Worker WORKER = JOB.worker(0);
@@ -13,12 +17,18 @@ public final class Mishaps {
     final Thread reader = new Thread(() -> {
       while (!Thread.interrupted()) {
         WORKER.now();
+        JOB.now();
       }
     });
-    JOB.now();  // so that no class is first linked at the end of the stack
+    WORKER.at(WORKER.now()).output();  // so that no class is first linked at the end of the stack
     JOB.problem();
     reader.start();
     count();
+    final long blocked = timesBlocked();
+    for (final long end = System.nanoTime() + 500_000_000; System.nanoTime() < end;) {
+      WORKER.at(JOB.now()).output();
+    }
+    System.out.println(timesBlocked() - blocked);
     reader.interrupt();
     reader.join();
     for (int turn = 0; turn < 100; turn++) {
@@ -42,6 +52,10 @@ public final class Mishaps {
       return tries;
     }
     return tries;
+  }
+
+  private static long timesBlocked() {
+    return ManagementFactory.getThreadMXBean().getThreadInfo(Thread.currentThread().getId()).getBlockedCount();
   }
 
   private static void count() {

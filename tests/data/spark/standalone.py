@@ -1,10 +1,19 @@
-"""Starts its own JVM, counts, and exits without stopping Spark.  Usage: standalone.py NAME PLUGIN STATUS"""
+"""Starts its own JVM, counts, and exits.  Usage: standalone.py NAME PLUGIN STATUS {at-once | stopped | slowly}"""
 
 import sys
+import time
 from importlib import import_module
 
-name, plugin, status = sys.argv[1:]
+name, plugin, status, how = sys.argv[1:]
 settings = {"spark.jars": plugin, "spark.plugins": "holdup.spark.HoldupPlugin", "spark.ui.enabled": "false"}
 builder = import_module("pyspark.sql").SparkSession.builder
-builder.master("local[1]").appName(name).config(map=settings).getOrCreate().sparkContext.range(1).count()
+context = builder.master("local[1]").appName(name).config(map=settings).getOrCreate().sparkContext
+context.range(1).count()
+if how == "stopped":
+    context.stop()
+if how == "slowly":  # as when the interpreter lets go of the JVM, and then frees a large table
+    context._gateway.proc.stdin.close()
+    end = time.time() + 2
+    while time.time() < end:
+        pass
 sys.exit(int(status))

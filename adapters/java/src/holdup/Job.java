@@ -12,7 +12,7 @@ import java.util.function.Supplier;
  * is closed, or if HOLDUP_DISABLE turns the library off, every call of it and of its workers does nothing.
  *
  * <p>The native job is freed only when nothing can reach it. So `pointer` is used only under the monitor of `gate`
- * while `open`, or while `clock` or one of `rings` is lent; a close shuts the gate and retires those first.
+ * while `open`, through `clock`, or while one of `rings` is lent; a close puts an end to all three first.
  */
 public final class Job implements AutoCloseable {
   /** Why a process has gone: on purpose, which is no fault, or not. */
@@ -28,7 +28,7 @@ public final class Job implements AutoCloseable {
   final long pointer;
   private final String badSettings;
   private final Object gate = new Object();
-  private final Handle clock;
+  private final long clock;
   private final Set<Handle> rings = ConcurrentHashMap.newKeySet();
   private volatile boolean open;
   private volatile Counters last = Counters.NONE;
@@ -36,7 +36,7 @@ public final class Job implements AutoCloseable {
   private Job(long pointer, String badSettings) {
     this.badSettings = badSettings;
     this.pointer = pointer;
-    clock = new Handle(pointer);
+    clock = pointer == 0 ? 0 : Native.openClock(pointer);
     open = pointer != 0;
   }
 
@@ -119,9 +119,9 @@ public final class Job implements AutoCloseable {
     tell(() -> checked(Native.coordinate(pointer)));
   }
 
-  /** The cluster's time, in nanoseconds since the Unix epoch. It is 0 if the job is not open. */
+  /** The cluster's time, in nanoseconds since the Unix epoch. It takes no lock, and is 0 if the job is not open. */
   public long now() {
-    return now(clock);
+    return clock == 0 ? 0 : Native.now(clock);
   }
 
   /** Adds to a sign of a worker that is open in this process. It takes a lock: call it a few times a slice at most. */
@@ -200,7 +200,9 @@ public final class Job implements AutoCloseable {
       synchronized (gate) {
         open = false;
       }
-      clock.retire();
+      if (clock != 0) {
+        Native.stopClock(clock);
+      }
       rings.forEach(Handle::retire);
       last = new Counters(Native.close(pointer, Math.max(flushMs, 0)));
     }
@@ -211,10 +213,6 @@ public final class Job implements AutoCloseable {
   @Override
   public void close() {
     close(FLUSH_MS);
-  }
-
-  long now(Handle ring) {
-    return ring.lend(borrowed -> Native.now(pointer));
   }
 
   /** Gives a ring's pointer to `free`, unless it has been freed. When this returns, it has been. */

@@ -100,7 +100,13 @@ final class Native {
 
   static native int operator(long job, byte[] name);
 
-  static native long now(long job);
+  static native long openClock(long job);
+
+  /** It is 0 once the clock is stopped. */
+  static native long now(long clock);
+
+  /** Returns when no reader can still reach the job. */
+  static native void stopClock(long clock);
 
   static native long openWorker(long job, int number, byte[] name, byte[] process, byte[] host);
 

@@ -12,7 +12,7 @@ public final class Relay implements AutoCloseable {
 
   /** As {@link Worker#now}. */
   public long now() {
-    return job.now(handle);
+    return handle.isRetired() ? 0 : job.now();
   }
 
   public void send(int from, int to, int ch, long seq) {

@@ -19,9 +19,9 @@ public final class Worker extends Timeline implements AutoCloseable {
     return new Timeline(handle, time);
   }
 
-  /** As {@link Job#now}, but it touches nothing that other workers share. It is 0 once the worker has ended. */
+  /** As {@link Job#now}, but it is 0 once the worker has ended. */
   public long now() {
-    return job.now(handle);
+    return isOpen() ? job.now() : 0;
   }
 
   /**

@@ -1,5 +1,6 @@
 package holdup.spark;
 
+import holdup.Job;
 import holdup.ParentProcess;
 import java.util.HashMap;
 import java.util.Map;
@@ -51,7 +52,7 @@ final class DriverSide implements DriverPlugin {
   @Override
   public void shutdown() {
     if (python != null) {
-      guard.run(() -> timeline.programExited(python.status()));
+      guard.run(this::followPython);
     }
     guard.stop();
     if (timeline != null) {
@@ -59,6 +60,20 @@ final class DriverSide implements DriverPlugin {
     }
     if (session != null) {
       session.close();
+    }
+  }
+
+  // If the program has stopped the context itself, it may yet fail, and the JVM exits only after that.
+  private void followPython() {
+    final ParentProcess parent = python;
+    try {
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+        if (DriverTimeline.isFailure(parent.awaitStatus())) {
+          Job.withdrawClosedEnds(Session.FLUSH_MS);
+        }
+      }));
+    } catch (IllegalStateException exiting) {
+      timeline.programExited(parent.awaitStatus());
     }
   }
 

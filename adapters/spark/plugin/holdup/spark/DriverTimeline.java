@@ -159,11 +159,15 @@ final class DriverTimeline {
 
   /** For a program in another process. Its status is as `wait` gives it. */
   synchronized void programExited(int status) {
-    if (status == SIGTERM || status == (128 + SIGTERM) << Byte.SIZE) {
-      worker.terminate();
-    } else if (status != 0) {
+    if (isFailure(status)) {
       worker.abandon();
+    } else if (status != 0) {
+      worker.terminate();
     }
+  }
+
+  static boolean isFailure(int status) {
+    return status != 0 && status != SIGTERM && status != (128 + SIGTERM) << Byte.SIZE;
   }
 
   /** Spark stops the context in the same way when the program has failed, which only its exit status shows. */

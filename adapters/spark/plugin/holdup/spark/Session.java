@@ -15,9 +15,9 @@ import org.slf4j.LoggerFactory;
 
 /** The driver's or one executor's part of the job. The driver works out the settings, and Spark passes them on. */
 final class Session {
+  static final int FLUSH_MS = 2_000;
   private static final Logger LOG = LoggerFactory.getLogger(Session.class);
   private static final int RING_EVENTS = 16_384;
-  private static final int FLUSH_MS = 2_000;
 
   final Job job;
   private final String process;
