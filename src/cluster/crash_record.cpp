@@ -28,16 +28,16 @@ CrashRecord::CrashRecord(const std::filesystem::path& path) {
   if (path.empty()) return;
   file_ = Descriptor(
       check_call(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR), "open " + path.string()));
-  read_note();
+  read_note(Victim::peer);
 }
 
-void CrashRecord::read_note() {
+void CrashRecord::read_note(Victim victim) {
   const std::scoped_lock lock(mutex_);
   streams_.clear();
   std::array<Entry, kMaxStreams + 1> entries;
   check_call(pread(file_.number(), entries.data(), sizeof entries, 0), "read the record of crashes");
   std::ranges::copy_if(entries, std::back_inserter(streams_), [](const Entry& entry) { return entry.deaths > 0; });
-  if (entries.back().stream != 0) count_death(entries.back());
+  if (entries.back().stream != 0) count_death(entries.back(), victim);
   streams_.resize(std::min(streams_.size(), kMaxStreams));
   entries = {};
   std::ranges::copy(streams_, entries.begin());
@@ -45,7 +45,7 @@ void CrashRecord::read_note() {
   if (pwrite(file_.number(), entries.data(), sizeof entries, 0) < 0) spdlog::warn("cannot write the record of crashes");
 }
 
-void CrashRecord::count_death(const Entry& under_way) {
+void CrashRecord::count_death(const Entry& under_way, Victim victim) {
   Entry now = under_way;
   now.deaths = 1;
   if (const auto before = std::ranges::find(streams_, now.stream, &Entry::stream); before != streams_.end()) {
@@ -53,7 +53,9 @@ void CrashRecord::count_death(const Entry& under_way) {
     const auto within = [&](WindowId gap) {
       return now.last + gap >= before->first && now.first <= before->last + gap;
     };
-    if (within(was_barred ? kProbationWindows : 0)) {
+    if (victim == Victim::child && before->may_spill_into(now.first)) {
+      now = {now.stream, before->first, now.last, before->deaths};
+    } else if (within(was_barred ? kProbationWindows : 0)) {
       now.deaths += before->deaths;
       if (was_barred) {
         now.first = std::min(now.first, before->first);
@@ -69,13 +71,19 @@ void CrashRecord::count_death(const Entry& under_way) {
   streams_.insert(streams_.begin(), now);
 }
 
-std::uint64_t CrashRecord::deaths_in(StreamId stream, WindowId window) const {
+CrashRecord::Entry CrashRecord::entry_of(StreamId stream) const {
   const std::scoped_lock lock(mutex_);
   const auto entry = std::ranges::find(streams_, stream, &Entry::stream);
-  return entry != streams_.end() && window >= entry->first && window <= entry->last ? entry->deaths : 0;
+  return entry != streams_.end() ? *entry : Entry{};
 }
 
-bool CrashRecord::bars(StreamId stream, WindowId window) const { return deaths_in(stream, window) >= kDeathsToBar; }
+bool CrashRecord::Entry::may_spill_into(WindowId window) const {
+  return deaths == kDeathsToBar && first == last && window == last + 1;
+}
+
+bool CrashRecord::bars(StreamId stream, WindowId window) const {
+  return entry_of(stream).deaths_in(window) >= kDeathsToBar;
+}
 
 bool CrashRecord::note_failure(StreamId stream, WindowId window, const std::string& how) {
   const std::scoped_lock lock(mutex_);
@@ -91,7 +99,8 @@ CrashRecord::Attempt::Attempt(CrashRecord& record, StreamId stream, WindowId win
       note_{record.file_.number(), kMaxStreams * sizeof(Entry), raw_bytes(entry_)},
       last_words_(record.file_ ? &note_ : nullptr) {
   const std::scoped_lock turn(record.turnstile_);
-  record.deaths_in(stream, window) == 1 ? alone_.lock() : with_others_.lock();
+  const Entry known = record.entry_of(stream);
+  known.deaths_in(window) == 1 || known.may_spill_into(window) ? alone_.lock() : with_others_.lock();
 }
 
 // The child leaves the same note as this process would have.
@@ -109,7 +118,7 @@ bool CrashRecord::Attempt::clears(const std::function<void()>& step) {
     _exit(0);
   }
   if (child > 0) TEMP_FAILURE_RETRY(waitpid(child, nullptr, 0));
-  record_.read_note();
+  record_.read_note(Victim::child);
   return !barred();
 }
 

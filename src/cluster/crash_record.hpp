@@ -18,14 +18,19 @@ namespace holdup::cluster {
 // Keeps input that crashes the analysis from doing so at every boot. A thread that crashes notes in a file which window
 // it was working on. A peer that is killed notes nothing, as that is no window's doing. After one crash the window is a
 // suspect: each step on it is first rehearsed in a child process, with nothing else running. A second crash, usually
-// the child's, bars it. If the job then crashes the peer again, 16 windows are barred, then 256, and so on. The file is
-// never synced, as a power cut proves nothing. Thread-safe.
+// the child's, bars it. The next window is then a suspect too. If the job then crashes the peer again, 16 windows are
+// barred, then 256, and so on. The file is never synced, as a power cut proves nothing. Thread-safe.
 class CrashRecord {
   struct Entry {
     StreamId stream = 0;
     WindowId first = 0, last = 0;
     std::uint64_t deaths = 0;  // 0 until the next boot has counted it
+
+    std::uint64_t deaths_in(WindowId window) const { return window >= first && window <= last ? deaths : 0; }
+    // Whether the input that barred a lone window may go on into this one.
+    bool may_spill_into(WindowId window) const;
   };
+  enum class Victim { peer, child };
 
  public:
   // With no path it remembers nothing. Throws Error.
@@ -57,9 +62,9 @@ class CrashRecord {
   static constexpr std::size_t kMaxStreams = 64;
 
   // Counts the note that a crash has left, if there is one.
-  void read_note();
-  void count_death(const Entry& under_way);
-  std::uint64_t deaths_in(StreamId stream, WindowId window) const;
+  void read_note(Victim victim);
+  void count_death(const Entry& under_way, Victim victim);
+  Entry entry_of(StreamId stream) const;
 
   Descriptor file_;           // kMaxStreams of Entry for the streams, then one for a crash
   mutable std::mutex mutex_;  // guards the next two

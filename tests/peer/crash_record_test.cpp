@@ -94,6 +94,17 @@ TEST_F(CrashRecords, CostAPeerOneDeathAtMost) {
   EXPECT_TRUE(bars(100));
 }
 
+TEST_F(CrashRecords, BarOnlyTwoWindowsForInputThatSpansAClose) {
+  die_in(100);
+  EXPECT_EQ(next_boot_attempts(100, std::abort), W_EXITCODE(kGivesUp, 0));
+  EXPECT_EQ(next_boot_attempts(101, std::abort), W_EXITCODE(kGivesUp, 0));
+  EXPECT_TRUE(bars(100) && bars(101));
+  EXPECT_FALSE(bars(102));
+  die_in(102);
+  EXPECT_TRUE(bars(118));
+  EXPECT_FALSE(bars(119));
+}
+
 TEST_F(CrashRecords, LetASuspectThatIsInnocentBeAnalysed) {
   die_in(100);
   EXPECT_EQ(next_boot_attempts(100, [] {}), 0);
