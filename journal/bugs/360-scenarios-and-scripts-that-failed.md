@@ -19,7 +19,7 @@ Ten of the earlier testers' scripts prove nothing as they are written. These tes
 |---|---|---|
 | `history/replaced_run_never_returns` | It reads reports within the grace. | `Pair.AReplacedRunComesBackThoughHalfOfItHasFinished` |
 | `history/follower_quits_before_first_job` | The same. | `test_a_follower_outlasts_an_outage_before_the_first_job` |
-| `core/damage_in_forgotten_job` | The same. | None was found. The script passed earlier with a longer wait. |
+| `core/damage_in_forgotten_job` | The same. | None was found, so `forgotten_job_outlives_damage` is new. |
 | `readers/cut_off_peer_pages_lag` | The same. | `Metrics.APeerThatIsNotReadyGivesNoReportsAge` |
 | `leads/one_give_up_loses_forgotten_jobs` | The same. With 10 s for its first wait of 4, it passes at 2b9f68f3. | `ForgottenJob.WaitsForPeersThatWereGivenUpAndHaveReturned` |
 | `leads/slow_reconnect_loses_backlog` | It kills the peers before the job's first report. With 10 s for its first wait of 5, it passes at 2b9f68f3. | `GraceClockTest.WaitsForAnOutagesBacklogButNotForAWorkerThatIsAlwaysLate` |

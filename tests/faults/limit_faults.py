@@ -1,6 +1,7 @@
 """Scenarios that go to the limits in docs/guarantees.md, and demand that they lie where it says."""
 
 import contextlib
+import http.client
 import os
 import signal
 import time
@@ -12,7 +13,7 @@ import holdup
 from checker import AWAITED_S, GRACE_S, REACH_BACK_S
 from history import History, Json, of_kind
 from load_faults import all_paused, clear_backlog, confine_peers
-from local_cluster import BINARY, wait_for
+from local_cluster import BINARY, job_path, wait_for
 from scenario import PROMPT, SAFE, UNNOTICED, scenario
 from testbed import FOUNDERS, Bed, Setup
 
@@ -179,6 +180,27 @@ def forgotten_job_outlives_every_disk(bed: Bed) -> None:
     bed.kill(1)
     demand_second_generation(bed, "forgotten")
     bed.start(1)
+
+
+@scenario(replace(PROMPT, events_age_out=True), alone=True)
+def forgotten_job_outlives_damage(bed: Bed) -> None:
+    def is_served_whole() -> bool:
+        with contextlib.suppress(http.client.HTTPException):
+            reply = bed.peers[0].get(job_path("forgotten", "reports"))
+            assert reply.status == 503 or reply.body == served, "a damaged peer serves less than it did"
+            return reply.status == 200
+        return False
+
+    forget_a_job(bed)
+    served = bed.peers[0].get(job_path("forgotten", "reports")).body
+    assert bed.peers[0].report_lines("forgotten"), "the job has no reports"
+    files = [path for path in bed.files(0, "reports/reports-*") if b"forgotten" in path.read_bytes()]
+    assert files, "no file names the job"
+    for path in files:
+        with path.open("r+b", buffering=0) as file:
+            os.pwrite(file.fileno(), b"F", path.read_bytes().index(b"forgotten"))
+    assert not is_served_whole(), "the peer noticed no damage"
+    wait_for(is_served_whole, "the job's reports", 25)
 
 
 def crowd_out(bed: Bed) -> list[holdup.Job]:
