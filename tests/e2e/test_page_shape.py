@@ -2,8 +2,9 @@
 # Selenium has few annotations.
 # mypy: allow-untyped-calls
 
+import pytest
 from browser import sees
-from local_cluster import wait_for
+from local_cluster import Cluster, wait_for
 from scripted_peer import JOB, NOW, ScriptedPeer, finding, report
 from selenium import webdriver
 
@@ -34,3 +35,11 @@ def test_one_seconds_messages_do_not_change_the_shape(page: webdriver.Chrome) ->
             assert titles(page, ".operator") == ["source", chain, "sink"]
             assert set(titles(page, ".edge")) == {f"{a} → {b}" for a, b in usual}
         sees(page, "#operators", "→ look up")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="events do not show hand-overs within a worker")
+def test_every_operator_of_the_demo_job_is_joined(cluster: Cluster) -> None:
+    cluster.start("synth", "--job=j", "--workers=4", "--rate=2000", "--load=0.1")
+    whole = cluster.wait_for_report("j", lambda each: each["complete"] and len(each["edges"]) > 1)
+    joined = {edge[end] for edge in whole["edges"] for end in ("from_op", "to_op")}
+    assert {operator["op"] for operator in whole["operators"]} <= joined
