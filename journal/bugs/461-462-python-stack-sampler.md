@@ -20,4 +20,5 @@ Two more forms of the same mistake were fixed. A Python without the interpreter'
 no new calls between samples, so there were few frames to allocate.
 
 **Cost.** The interpreter's lock is held for the whole walk of the watched threads. A tester of this fix (a model) found that reading `f_code` runs a job's audit hooks, which let
-other threads in again. The code is now read through Python's C interface (the case `audited`). That passes on 3.9 to 3.13, and **still fails on 3.14**.
+other threads in again. Reading the code through `ctypes` mended that up to 3.13, but 3.14 audits those calls too. A frame's `repr` has its file, line and function, and is not audited, so the sampler now keeps that.
+The case `audited` failed on 3.14 before, and all four cases pass on 3.9 to 3.14.

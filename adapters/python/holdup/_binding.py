@@ -16,7 +16,7 @@ from types import FrameType
 from typing import Any, NamedTuple, NewType, NoReturn
 
 from holdup._library import Options, TurnedOff, load
-from holdup._stacks import Sampler, Stack, describe, walk
+from holdup._stacks import Sampler, Stack, describe, stack_from
 
 Operator = NewType("Operator", int)
 NO_OP = Operator(0)
@@ -474,7 +474,7 @@ class Job:
 
     def stack_of(self, worker: int, innermost: FrameType, native_id: int | None = None) -> None:
         """`stack` for a frame of Python's. With its thread's `native_id`, a blocking call names its remote address."""
-        self._tell_stack(worker, list(walk(lambda: innermost)), native_id)
+        self._tell_stack(worker, stack_from(innermost), native_id)
 
     def _tell_stack(self, worker: int, stack: Stack, native_id: int | None) -> None:
         remote = ctypes.create_string_buffer(128)

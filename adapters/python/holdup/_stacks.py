@@ -3,26 +3,29 @@
 from __future__ import annotations
 
 import _thread
-import ctypes
 import functools
 import gc
-import operator
 import os
 import random
 import sys
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
-from itertools import accumulate, chain, compress, repeat, starmap, takewhile, zip_longest
-from types import CodeType, FrameType
-from typing import Any, Optional
+from itertools import accumulate, chain, compress, repeat, starmap, takewhile
+from types import FrameType
+from typing import Any, NamedTuple
 
-Stack = list[tuple[CodeType, Optional[int]]]  # each call's code and line, innermost first
+
+class Call(NamedTuple):
+    function: str
+    path: str
+    line: str
+
+
+Stack = list[Call]  # innermost first
 
 _SLICE_S = 0.1
 _NOT_OWN = ("<frozen", os.path.dirname(os.__file__) + os.sep, os.path.dirname(__file__) + os.sep)
-# Reading `f_code` would run the job's audit hooks.
-_code_of = ctypes.PYFUNCTYPE(ctypes.py_object, ctypes.py_object)(("PyFrame_GetCode", ctypes.pythonapi))
 
 
 def is_own(path: str) -> bool:
@@ -38,23 +41,32 @@ def _shown(path: str) -> str:
 
 def describe(stack: Stack) -> tuple[list[str], int]:
     """The frames, innermost first, and the place of the innermost that is the job's own."""
-    frames = [f"{code.co_name} ({_shown(code.co_filename)}:{line or code.co_firstlineno})" for code, line in stack]
-    return frames, next((i for i, (code, _) in enumerate(stack) if is_own(code.co_filename)), 0)
+    frames = [f"{function} ({_shown(path)}:{line})" for function, path, line in stack]
+    return frames, next((i for i, call in enumerate(stack) if is_own(call.path)), 0)
 
 
 def has_interpreter_lock() -> bool:
     return bool(getattr(sys, "_is_gil_enabled", lambda: True)())
 
 
-def walk(innermost: Callable[[], FrameType | None]) -> Iterator[tuple[CodeType, int | None]]:
-    """The stack of the frame that is returned. It is lazy, and runs no bytecode of its own."""
+def _walk(innermost: Callable[[], FrameType | None]) -> Iterator[str]:
+    """The `repr` of each frame, from the one that is returned. It is lazy, and runs no bytecode of its own.
 
-    def frames() -> Iterator[Any]:
-        steps: Iterator[Any] = chain(starmap(innermost, [()]), repeat("f_back"))
-        return takewhile(bool, accumulate(steps, getattr))
+    Every other way to a frame's code runs the job's audit hooks.
+    """
+    steps: Iterator[Any] = chain(starmap(innermost, [()]), repeat("f_back"))
+    return map(repr, takewhile(bool, accumulate(steps, getattr)))
 
-    # Both run to their ends, and so let go of the last frame.
-    return zip_longest(map(_code_of, frames()), map(operator.attrgetter("f_lineno"), frames()))
+
+def _call_in(text: str) -> Call:
+    """From one such as <frame at 0x7f00, file 'train.py', line 7, code step>."""
+    place, _, function = text[:-1].rpartition(", code ")
+    path, _, line = place.partition(", file ")[2].rpartition(", line ")
+    return Call(function, path[1:-1], line)
+
+
+def stack_from(innermost: FrameType) -> Stack:
+    return list(map(_call_in, _walk(lambda: innermost)))
 
 
 def stacks_of(threads: Iterable[threading.Thread]) -> list[Stack]:
@@ -70,7 +82,7 @@ def stacks_of(threads: Iterable[threading.Thread]) -> list[Stack]:
     if not has_interpreter_lock():
         return [[] for _ in threads]
     frames: dict[Any, FrameType] = {}
-    walks: list[Any] = [walk(functools.partial(frames.get, thread.ident)) for thread in threads]
+    walks: list[Any] = [_walk(functools.partial(frames.get, thread.ident)) for thread in threads]
     stacks: list[Any] = []
     was_collecting: list[bool] = []
     once = [()]
@@ -85,7 +97,7 @@ def stacks_of(threads: Iterable[threading.Thread]) -> list[Stack]:
         list(chain(reading, restoring))
     finally:
         list(restoring)
-    return stacks
+    return [list(map(_call_in, texts)) for texts in stacks]
 
 
 def start_unlisted(function: Callable[[], object]) -> None:

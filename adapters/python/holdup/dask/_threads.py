@@ -36,9 +36,8 @@ class Thread:
 
 def _place_in_code(stack: Stack) -> str:
     """The innermost function of the user's own, if there is one."""
-    codes = [code for code, _ in stack]
-    code = next((code for code in codes if is_own(code.co_filename)), codes[0])
-    return f"{code.co_name} ({os.path.basename(code.co_filename)})"
+    call = next((call for call in stack if is_own(call.path)), stack[0])
+    return f"{call.function} ({os.path.basename(call.path)})"
 
 
 class Threads:

@@ -13,10 +13,9 @@ _NOT_THE_SCRIPT = ("<", os.path.dirname(os.__file__) + os.sep, os.path.dirname(o
 def place(stack: Stack) -> str:
     """The innermost of the script's own lines in a stack, or else the innermost outside PyTorch."""
     fallback = ""
-    for code, line in stack:
-        path = code.co_filename
+    for function, path, line in stack:
         if _is_foreign(path):
-            text = f"{code.co_name} ({os.path.basename(path)}:{line})"
+            text = f"{function} ({os.path.basename(path)}:{line})"
             if "-packages/" not in path:
                 return text
             fallback = fallback or text
