@@ -15,7 +15,8 @@ library's static objects initialises OpenSSL, even with the library turned off. 
 
 The cases `exit`, `exit-with-statics` and `exit-with-one-arena` of `test_a_stop_is_the_same_and_is_no_crash` abort at any use of the allocator in the handler. They failed before the fix.
 
-One form is left: a failing exit within 5 s of closing a job that has lives in doubt opens that job again, which allocates.
+A failing exit after the close of a job with lives in doubt still allocated, as it opened that job again. Such a close now leaves a thread for about 6 s, which does that when the exit asks.
+Skipping the revision inside a handler was rejected, since `SA_NODEFER` hides a handler. The case `exit-after-close` failed first.
 
 ## `holdup_end` crashed on a coroutine's stack
 

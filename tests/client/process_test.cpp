@@ -46,7 +46,7 @@ class Program : public LocalPeers {
 
   template <class Main>
   pid_t launch(Main main) {
-    const pid_t child = fork();
+    const pid_t child = fork_when_alone();
     if (child != 0) return child;
     alarm(3 * kPatientMs / 1000);
     main();
@@ -258,11 +258,6 @@ struct Stopping : Program {
     return outcome(program, [&] {
       const std::scoped_lock lock(cluster.mutex);
       return cluster.wills >= wills;
-    });
-  }
-  static bool has_watcher() {
-    return std::ranges::any_of(std::filesystem::directory_iterator("/proc/self/task"), [](const auto& task) {
-      return KernelFile(task.path() / "comm").read().starts_with(kWatcherName);
     });
   }
   int status_after_signal(int number) {

@@ -62,7 +62,7 @@ std::vector<ClosedJob> take_closed_jobs(wire::LifeState state) {
   std::vector<Remembered> all;
   {
     const fork_gate::Inside inside;
-    // The signal may have interrupted the thread that holds it.
+    // An exit from a signal's handler may have interrupted the thread that holds it.
     if (const std::unique_lock lock(closed_mutex, std::try_to_lock); lock) all.swap(*closed_jobs);
   }
   std::vector<ClosedJob> jobs;

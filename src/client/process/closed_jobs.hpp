@@ -29,7 +29,7 @@ struct ClosedJob {
 // Both inside the fork gate. A job that is opened speaks for itself, so what the last of its name left is forgotten.
 void remember_closed_job(ClosedJob closed);
 void forget_closed_job(const std::string& job);
-// Those with a life that would be revised to this state. It may be called from a signal's handler.
+// Those with a life that would be revised to this state.
 std::vector<ClosedJob> take_closed_jobs(wire::LifeState state);
 
 }  // namespace holdup::client

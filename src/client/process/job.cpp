@@ -11,6 +11,7 @@
 #include "base/fork_gate.hpp"
 #include "base/limits.hpp"
 #include "client/process/blocked_signals.hpp"
+#include "client/process/standby.hpp"
 #include "client/vitals/neighbours.hpp"
 #include "segment/names.hpp"
 #include "wire/address.hpp"
@@ -260,6 +261,7 @@ void Job::pass_on_doubts() try {
   if (Doubts::ByWorker doubts = roster_.doubts().take(); !doubts.empty()) {
     const fork_gate::Inside inside;
     remember_closed_job({settings_, std::move(doubts)});
+    stand_by();
   }
 } catch (const std::bad_alloc&) {  // the ends stand
 }

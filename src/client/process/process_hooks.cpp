@@ -11,6 +11,7 @@
 #include "base/fork_gate.hpp"
 #include "client/process/exit_detector.hpp"
 #include "client/process/job.hpp"
+#include "client/process/standby.hpp"
 #include "client/vitals/kernel_file.hpp"
 
 // What pthread_atfork calls. With no owner, exit cannot remove the handlers in the middle of another thread's fork.
@@ -68,10 +69,8 @@ void for_each_job(Clock::time_point deadline, Visit visit) {
 void do_what_needs_handshakes() {
   const auto deadline = Clock::now() + exit_patience.load();
   const Exit exit = exit_seen;
-  const std::vector<Job*> reopened = exit == Exit::success ? std::vector<Job*>() : Job::reopen_closed(exit);
-  for (Job* job : reopened) job->begin_exit(deadline, exit);
+  if (exit != Exit::success) revise_closed_jobs(exit, deadline);
   for_each_job(deadline, [&](Job& job) { job.await_handshakes(deadline); });
-  for (Job* job : reopened) job->await_stop(deadline);
   exit_patience = std::max<Clock::duration>(deadline - Clock::now(), {});
 }
 

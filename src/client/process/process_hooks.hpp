@@ -1,8 +1,7 @@
 // What the open jobs do when their process exits or forks.
 //
 // A signal's handler may call exit while its thread is inside the allocator. So the exiting thread neither takes nor
-// frees memory here, and waits for the jobs' threads only until a deadline. The exception is opening a closed job
-// again.
+// frees memory here, and waits for the jobs' threads only until a deadline.
 #pragma once
 
 #include <cstdint>

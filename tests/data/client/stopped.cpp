@@ -119,6 +119,12 @@ int main(int, char** arguments) {
     job = kept.get();
     work_for_ever(worker.get());
   }
+  if (which == "exit-after-close") {
+    holdup_abandon(open_worker());
+    holdup_close(job, 10'000, nullptr);
+    job = nullptr;
+    work_for_ever(nullptr);
+  }
   const rlimit none{0, 0};
   if (which == "no-files") setrlimit(RLIMIT_FSIZE, &none);
   if (which == "subreaper") prctl(PR_SET_CHILD_SUBREAPER, 1);
