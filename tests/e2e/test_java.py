@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 from local_cluster import ROOT, Cluster, free_ports
+from on_and_off import assert_fails_alike
 
 pytestmark = pytest.mark.xdist_group("java")
 JAR = ROOT / "build/holdup.jar"
@@ -77,6 +78,10 @@ def test_a_job_with_a_malformed_setting_runs_as_if_turned_off(setting: dict[str,
 def test_every_event_is_counted_beside_a_reader_of_the_time_and_after_a_stack_overflow() -> None:
     nobody = {"HOLDUP_CLUSTER": f"127.0.0.1:{free_ports(1)}"}
     assert java(os.environ | nobody, PROGRAMS / "Mishaps.java").split() == ["100000", "0", "100000"]
+
+
+def test_output_files_and_status_are_the_same(shared_cluster: Cluster, tmp_path: Path) -> None:
+    assert_fails_alike(shared_cluster, "ordinary-java", ["java", "-cp", JAR, PROGRAMS / "Ordinary.java"], tmp_path)
 
 
 def test_it_loads_no_library_when_turned_off() -> None:

@@ -8,6 +8,7 @@ import pytest
 from local_cluster import Cluster
 from local_mpi import SETTINGS, build, recording
 from mpi_bench import ON_THIS_MACHINE, OPEN_MPI, Bench
+from on_and_off import SECRET, assert_keeps_no_secret
 
 pytestmark = pytest.mark.xdist_group("mpi")
 
@@ -45,6 +46,12 @@ def test_a_test_of_all_of_many_requests_does_not_look_at_each(bench: Bench) -> N
 
 def test_a_wait_for_any_of_many_requests_does_not_look_at_each(bench: Bench) -> None:
     assert bench.run(OPEN_MPI, "./overlap", "many", ranks=1)[0] == "quick\n"
+
+
+def test_no_argument_is_kept(bench: Bench) -> None:
+    bench.run(OPEN_MPI, "./overlap", "starts", f"--password={SECRET}")
+    assert bench.events()
+    assert_keeps_no_secret(bench.cluster, bench.job)
 
 
 def test_a_rank_that_is_stopped_has_not_crashed(bench: Bench) -> None:

@@ -3,10 +3,12 @@
 import os
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 from conda_forge import conda
-from local_cluster import BINARY, ROOT, free_ports
+from local_cluster import BINARY, ROOT, Cluster, free_ports
+from on_and_off import assert_fails_alike
 
 FROM_CHECKOUT = {"PYTHONPATH": str(ROOT / "adapters/python"), "HOLDUP_LIBRARY": str(BINARY.parent / "libholdup.so.0")}
 
@@ -18,3 +20,8 @@ def test_threads_are_unharmed_by_having_their_stacks_sampled(case: str, newest: 
     python = str(conda("python-3.14") / "bin/python") if newest else sys.executable
     command = [python, str(ROOT / "tests/data/python/sampled.py"), *case.split()]
     assert subprocess.check_output(command, env=environment, stderr=subprocess.STDOUT, timeout=60) == b"{True}\n"
+
+
+def test_output_files_and_status_are_the_same(shared_cluster: Cluster, tmp_path: Path) -> None:
+    command = [sys.executable, ROOT / "tests/data/python/ordinary.py"]
+    assert_fails_alike(shared_cluster, "ordinary-python", command, tmp_path, FROM_CHECKOUT)

@@ -11,6 +11,7 @@ import pytest
 from conda_forge import conda
 from local_cluster import ROOT, Cluster, Json, free_ports
 from local_torch import ADAPTER, TRAIN, Torchrun, all_events, on_loopback, recording
+from on_and_off import SECRET, assert_keeps_no_secret
 
 pytestmark = pytest.mark.xdist_group("torch")
 START_S = 180
@@ -22,7 +23,7 @@ def engine() -> None:
 
 
 def run_calls(directory: Path, adapter: list[str], environment: dict[str, str]) -> list[list[str]]:
-    arguments = [*on_loopback(3), *adapter, ROOT / "tests/data/torch/calls.py", directory]
+    arguments = [*on_loopback(3), *adapter, ROOT / "tests/data/torch/calls.py", directory, SECRET]
     _, errors = Torchrun(arguments, environment, stderr=subprocess.PIPE).finish()
     assert "not recording" not in errors
     return [(directory / str(rank)).read_text().splitlines() for rank in range(3)]
@@ -41,6 +42,10 @@ def events(shared_cluster: Cluster, seen: object) -> list[Json]:
 def test_results_graphs_pickles_and_tracebacks_are_the_same(seen: list[list[str]], tmp_path: Path) -> None:
     for recorded, plain in zip(seen, run_calls(tmp_path, [], {})):
         assert recorded == plain
+
+
+def test_no_argument_input_path_or_error_is_kept(shared_cluster: Cluster, events: object) -> None:
+    assert_keeps_no_secret(shared_cluster, "calls")
 
 
 def test_all_members_number_each_collective_alike(events: list[Json]) -> None:

@@ -228,12 +228,23 @@ def signals(_: int) -> Iterator[object]:
         yield "its handler stopped the script"
 
 
+def secrets(rank: int) -> Iterator[object]:
+    secret = sys.argv[2]
+    torch.save({secret: torch.ones(1)}, Path(sys.argv[1], f"{secret}-{rank}"))
+    dist.broadcast_object_list(words := [secret], group=dist.new_group(group_desc=secret))
+    try:
+        small_model()(**{secret: words})
+    except TypeError as error:
+        time.sleep(0.3)
+        yield error
+
+
 def state(_: int) -> Iterator[object]:
     yield random.random(), torch.rand(1), [thread.name for thread in threading.enumerate() if "holdup" in thread.name]
 
 
 PARTS = [collectives, messages, reducers, shapes, compilers, loaders_and_pickles, errors]
-PARTS += [inputs_with_code, scripts_and_profiles, signals, state]
+PARTS += [inputs_with_code, scripts_and_profiles, signals, secrets, state]
 
 if __name__ == "__main__":
     dist.init_process_group("gloo")
