@@ -49,9 +49,21 @@ The restored test then found that a worker whose end had been delivered, but was
 
 All ten scripts above pass, as do their controls, `sigterm_gives_false_complete --new` and `mpi_sigterm_pages --mpirun`.
 
+## What a tester of this fix found
+
+The tester is a model. The first four tests failed before their fixes; for the last, only the script was run before.
+
+| bug | how it showed | cause | fix | test |
+|---|---|---|---|---|
+| 816 | A false `complete`, after a block's earlier user was stopped (`sigterm_of_earlier_user_false_complete`). | A stop did not tell the vouches that its process had left. | It does, as a goodbye does. | `Attend.AVouchIsOwedAgainIfItsBlocksEarlierUserIsStopped` |
+| 817 | A stop paged if the job had forked just after it opened (`early_fork_makes_stop_page`). | A child that was forked during the handshake kept the connection open. | The peer also ends a will's connection after about 2 s of silence. | `test_a_stop_is_told_though_a_child_has_kept_the_connection` |
+| 818 | Stops paged while one peer was cut off from the others (`cut_off_peer_makes_stops_page`). | Only that peer had the will. | Two peers have it. | `test_stops_are_told_though_a_peer_stalls_with_them` |
+| 819 | A process that had just been dismissed as lost read as stopped (`lost_process_reads_as_stopped`). | Its coordinator's stop dismissed it before any watermark told of the loss. | The last words date the last loss, and a stop soon after dismisses nobody. | `test_a_coordinators_stop_does_not_hide_a_loss_that_it_had_yet_to_state` |
+| | A job that kept SIGTERM blocked and then crashed read as stopped (`crash_after_sigterm_reads_as_stop`). | The note stayed while the signal was pending. | It stays for 0.1 s at most, and only under the default action. | `test_a_crash_while_sigterm_stays_blocked_is_a_crash` |
+
 ## Cost
 
-- Each job handle has one more sleeping thread, one more connection, three more descriptors, and about ten more small packets a second. By the socket's settings, they wake the peer about every 3 s.
+- Each job handle has one more sleeping thread, two more connections, five more descriptors, and about twenty more small packets a second. By the socket's settings, they wake each peer about every 3 s.
 - A stop loses the events that were not yet delivered, which the released handler waited for. Its window also lists the workers that had ended, and waits for its grace or for the process's dismissal.
 - Worker numbers and a few flags travel outside TLS.
 - It depends on behaviour that Linux does not promise, and was run only on 7.3. Where that differs, a stop reads as a crash.

@@ -230,8 +230,7 @@ class RollCall {
   // A stop may be filed under earlier windows too, and counts in those that the source did not live to close. It does
   // not put the source among the departed, so one that speaks again is admitted again.
   void hear_stops() {
-    for (const Statement& stop : fenced_.statements) {
-      if (stop.kind != Statement::Kind::stop) continue;
+    for (const Statement& stop : first_stops(fenced_.statements)) {
       if (stop.stopped_at < end_) note_death(stop.source, stop.stopped_at);
       if (!showings_.contains(stop.source)) continue;
       Showing& showing = showings_.at(stop.source);
@@ -241,7 +240,7 @@ class RollCall {
       showing.closed = false;
       showing.departs = stop.stopped_at < end_;
       terminate_lives(run, stop, start_, ends_of(stop.source));
-      if (stop.coordinated && run.launch.is_elastic()) release_vouches(run, turnouts_[showing.run], stop.stopped_at);
+      if (run.launch.is_elastic()) add_to_turnout(run, stop, showing.departs, turnouts_[showing.run]);
     }
   }
 

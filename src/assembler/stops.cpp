@@ -2,6 +2,15 @@
 
 namespace holdup::assembler {
 
+std::vector<wire::Statement> first_stops(const std::vector<wire::Statement>& statements) {
+  std::vector<wire::Statement> stops;
+  std::ranges::copy_if(statements, std::back_inserter(stops),
+                       [](const wire::Statement& each) { return each.kind == wire::Statement::Kind::stop; });
+  std::ranges::sort(stops, {}, [](const wire::Statement& each) { return std::pair(each.source, each.stopped_at); });
+  stops.erase(std::ranges::unique(stops, {}, &wire::Statement::source).begin(), stops.end());
+  return stops;
+}
+
 void terminate_lives(cluster::Run& run, const wire::Statement& stop, Nanos start,
                      const std::map<WorkerId, Nanos>& ends) {
   using enum wire::LifeState;
@@ -26,7 +35,16 @@ void terminate_lives(cluster::Run& run, const wire::Statement& stop, Nanos start
   }
 }
 
-void release_vouches(const cluster::Run& run, cluster::Turnout& turnout, Nanos time) {
+void add_to_turnout(const cluster::Run& run, const wire::Statement& stop, bool leaves, cluster::Turnout& turnout) {
+  const cluster::Source& source = run.sources.at(stop.source);
+  cluster::Presence presence{.began = source.began, .left = leaves ? stop.stopped_at : 0};
+  for (const WorkerId worker : source.workers) {
+    const auto life = run.lives.find(worker);
+    const bool is_own = life != run.lives.end() && life->second.source == stop.source;
+    presence.opened[worker] = is_own ? life->second.began : source.began;
+  }
+  cluster::merge(turnout.sources, stop.source, presence);
+  if (!stop.coordinated) return;
   std::set<std::pair<WorkerId, Nanos>> stated;
   for (const wire::Vouch& vouch : turnout.vouches) stated.emplace(vouch.first, vouch.began);
   for (const auto& [first, vouched] : run.vouches) {
@@ -34,7 +52,7 @@ void release_vouches(const cluster::Run& run, cluster::Turnout& turnout, Nanos t
       continue;
     wire::Vouch& vouch = turnout.vouches.emplace_back(vouched.vouch);
     vouch.dismissal = wire::Dismissal::stopped;
-    vouch.until = std::max(time, vouch.began);
+    vouch.until = std::max(stop.stopped_at, vouch.began);
     vouch.released = true;
   }
 }

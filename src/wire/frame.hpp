@@ -13,7 +13,8 @@
 // until the greeting is answered.
 //
 // A will (will.hpp) is the last frame of its connection. It is answered at once, and bare bytes follow, outside TLS.
-// When the connection ends, the will is handled like any request, with the last of those bytes as a further blob.
+// When the connection ends or falls silent, the will is handled like any request, with the last of those bytes as a
+// further blob.
 #pragma once
 
 #include <array>

@@ -22,6 +22,7 @@ constexpr std::size_t kMaxStrangers = 8;
 constexpr std::size_t kMaxSessions = 20000;
 constexpr std::size_t kIdleSessionBytes = 24 * kKiB;  // with TLS, and its socket in the kernel
 constexpr int kMaxStalledSweeps = 10;  // counted rather than timed, so that a pause of this process drops nobody
+constexpr int kMaxSilentTailSweeps = 2;
 constexpr Nanos kAcceptRetry = 100 * kMillisecond;
 constexpr const char* kOtherRelease =
     "it is of another release of holdup: give each job the cluster's own library or jar and restart it, and upgrade "
@@ -55,6 +56,7 @@ class Listener::Session final : public Connection {
   }
 
   void sweep() {
+    if (will_.type == kWillType) return sweep_tail();
     if (greeted() && !mid_read() && !mid_write()) stalled_sweeps_ = 0;
     if (++stalled_sweeps_ > kMaxStalledSweeps) drop();
   }
@@ -122,12 +124,21 @@ class Listener::Session final : public Connection {
     read_tail();
   }
 
+  // A process may be slow to close its sockets as it dies, and a child of it may have kept this one.
+  void sweep_tail() {
+    std::error_code gone;
+    const std::size_t unread = socket().available(gone);
+    if (std::exchange(unread_, unread) != unread) stalled_sweeps_ = 0;
+    if (++stalled_sweeps_ > kMaxSilentTailSweeps) socket().shutdown(Tcp::socket::shutdown_receive, gone);
+  }
+
   void read_tail() {
     const std::size_t kept = tail_.size();
     tail_.resize(kept + kTailReadBytes);
     socket().async_read_some(asio::buffer(tail_) + kept,
                              [this, kept, self = self()](std::error_code error, std::size_t got) {
                                tail_.resize(kept + got);
+                               on_progress();
                                tail_.erase(0, tail_.size() - std::min(tail_.size(), kTailBytes));
                                if (!error) return read_tail();
                                close("");
@@ -222,6 +233,7 @@ class Listener::Session final : public Connection {
   int stalled_sweeps_ = 0;
   Frame will_;
   std::string tail_;
+  std::size_t unread_ = 0;  // of it, at the last sweep
 };
 
 Listener::Listener(EventLoop& loop, Address self, const Endpoint& local, std::optional<Credentials> credentials,

@@ -42,8 +42,8 @@ class Runtime {
   // On the loop's thread, or before `run`. `tell` is called each time that a peer and this caller disagree on
   // credentials.
   void on_distrust(std::function<void(const std::string& reason)> tell);
-  // On the loop's thread, one at a time. Sends a will (frame.hpp), and later calls `done` with the socket of its
-  // connection, or with none if the peer has not taken it.
+  // On the loop's thread, one at a time to each peer. Sends a will (frame.hpp), and later calls `done` with the socket
+  // of its connection, or with none if the peer has not taken it.
   void leave_will(const Address& with, Frame will, Nanos timeout, std::function<void(Descriptor)> done);
   // Runs the loop on this thread until `stop`, and then waits for the work that lanes have begun.
   void run(const std::function<void()>& after_stepping_aside = {});

@@ -1,8 +1,9 @@
 // How a peer learns that SIGTERM has killed a source's process, which can say nothing itself.
 //
-// The source leaves a will with one peer, on a connection of its own (frame.hpp). From then on that connection carries
-// only copies of the source's last words, as they are in memory, and the kernel sends the final copy as the process
-// dies (client/process/tripwire.hpp). If that copy tells of a stop, the peer files a `stop` statement for the source.
+// The source leaves a will with each of two peers, on a connection of its own (frame.hpp). From then on that connection
+// carries only copies of the source's last words, as they are in memory, and the kernel sends the final copy as the
+// process dies (client/process/tripwire.hpp). If that copy tells of a stop, the peer files a `stop` statement for the
+// source.
 #pragma once
 
 #include <poll.h>
@@ -20,11 +21,12 @@ struct LastWords {
     std::uint32_t second = 0;
   };
 
-  std::array<pollfd, 2> polled{};  // SIGTERM, and the connection's end. The kernel sets their `revents`
-  std::uint32_t second = 1;        // a count of seconds, which dates the openings
+  std::array<pollfd, 2> polled{};  // SIGTERM, and the end of the watch. The kernel sets their `revents`
+  std::uint32_t second = 1;        // a count of seconds, which dates what follows
+  std::uint32_t lost_in = 0;       // the last second in which it dismissed a process as lost
   std::uint16_t exits_as_stopped = 0, has_vouched = 0;
-  std::array<Opening, 12> openings{};          // the latest, of which the cluster may not have heard
-  std::uint64_t mark = 0x776F'7264'7321'F00D;  // shows that the connection ended with a whole copy
+  std::uint32_t mark = 0x7321'F00D;    // shows that the connection ended with a whole copy
+  std::array<Opening, 12> openings{};  // the latest, of which the cluster may not have heard
 };
 static_assert(sizeof(LastWords) == kTailBytes);
 

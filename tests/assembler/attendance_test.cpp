@@ -132,6 +132,24 @@ TEST_F(Attend, ACoordinatorsStopDismissesThoseThatItHadVouchedFor) {
   EXPECT_TRUE(is_complete(3));
 }
 
+TEST_F(Attend, AVouchIsOwedAgainIfItsBlocksEarlierUserIsStopped) {
+  add({}, {{0}});
+  const wire::SourceId earlier = add({}, {{100}}, kForEver, 45);
+  stop(earlier, 45);
+  const Nanos start = window_start(kFirstWindow);
+  const wire::Vouch released{100, 8, start, wire::Dismissal::stopped, start + 2 * kSecond, 0, true};
+  for (int window = 0; window < 8; ++window) {
+    tampers[window] = [=, stops = tampers[window]](FencedWindow& fenced) {
+      for (wire::Statement& each : fenced.statements) {
+        if (each.source != earlier) each.vouches = {released, {100, 8, start + 3 * kSecond}};
+      }
+      if (stops) stops(fenced);
+    };
+  }
+  EXPECT_TRUE(is_complete(3));
+  EXPECT_THAT(at(7).spec.silent, ElementsAre(100));
+}
+
 TEST_F(Attend, AnElasticWindowSetsAsideTheWorkersThatAreOverTheLimit) {
   std::vector<ScriptedLife> lives(kMaxWorkers / 4);
   for (WorkerId first = 0; first < kMaxWorkers; first += lives.size()) {

@@ -307,7 +307,7 @@ TEST_F(Stopping, BySigtermIsStatedAndStillKills) {
 
 TEST_F(Stopping, ByAnotherSignalIsNotStated) {
   EXPECT_EQ(status_after_signal(SIGKILL), SIGKILL);
-  EXPECT_EQ(cluster.wills, 1);
+  EXPECT_GE(cluster.wills, 1);
   EXPECT_EQ(lives().at(0).state, wire::LifeState::running);
 }
 

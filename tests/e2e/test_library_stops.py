@@ -1,5 +1,6 @@
 """Programs in C++ print the same, and die of SIGTERM in the same way, with the library as with it turned off."""
 
+import contextlib
 import os
 import signal
 import subprocess
@@ -108,6 +109,36 @@ def test_a_stop_is_told_of_a_worker_just_opened_and_though_a_child_lives_on(shar
     assert [each.get("terminated") for each in listed_from_now(shared_cluster, "outlived")] == [True, True]
 
 
+def test_a_stop_is_told_though_a_child_has_kept_the_connection(shared_cluster: Cluster) -> None:
+    """As one does that was forked during the handshake. `_Fork` runs none of the library's handlers."""
+    outlive = "ctypes.PyDLL(None)._Fork() or (os.close(1), os.close(2), time.sleep(20), os._exit(0))"
+    launched(shared_cluster, "kept", f"time.sleep(0.5); {outlive}; {STOP}", [])
+    assert listed_from_now(shared_cluster, "kept")[0].get("terminated")
+
+
+def test_a_coordinators_stop_does_not_hide_a_loss_that_it_had_yet_to_state(shared_cluster: Cluster) -> None:
+    steps = "job.vouch(100); time.sleep(2.4 - time.time() % 1); job.dismiss(100, lost=True)"
+    launched(shared_cluster, "lost", f"{steps}; {STOP}", [], workers=0)
+    report = shared_cluster.wait_for_report("lost", lambda report: "terminated" in str(report["missing"]))
+    assert {each["worker"]: "terminated" in each for each in report["missing"]} == {0: True, 100: False}
+
+
+def test_stops_are_told_though_a_peer_stalls_with_them(cluster: Cluster, program: Path) -> None:
+    with contextlib.ExitStack() as running:
+        jobs = {}
+        for name in "abcdefghij":
+            job = subprocess.Popen([program, "plain", name], env=cluster.environment, stdout=subprocess.PIPE)
+            jobs[name] = running.enter_context(job)
+            running.callback(job.terminate)
+        assert all(job.stdout and job.stdout.readline() for job in jobs.values())
+        time.sleep(1)
+        cluster.peers[0].pause()
+    now = time.time()
+    cluster.peers[0].kill()
+    for name in jobs:
+        assert cluster.wait_for_report(name, lambda report: report["window"] > now)["missing"][0].get("terminated")
+
+
 @pytest.mark.xfail(strict=True, reason="no other thread can see a signal that is sent to one thread")
 def test_a_sigterm_that_the_job_raises_itself_is_no_crash(shared_cluster: Cluster) -> None:
     launched(shared_cluster, "raised", "signal.raise_signal(signal.SIGTERM)", [])
@@ -130,6 +161,12 @@ def test_a_stop_under_an_entrypoint_script_that_lives_on_is_no_crash(
         finally:
             container.kill()
     assert report["missing"][0].get("terminated")
+
+
+def test_a_crash_while_sigterm_stays_blocked_is_a_crash(shared_cluster: Cluster) -> None:
+    block = "signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])"
+    launched(shared_cluster, "blocked", f"{block}; {STOP}; time.sleep(1); os.kill(os.getpid(), signal.SIGKILL)", [])
+    assert listed_from_now(shared_cluster, "blocked") == [{"worker": 0, "reason": "silent"}]
 
 
 def test_a_kill_is_a_crash(shared_cluster: Cluster, program: Path) -> None:

@@ -2,6 +2,7 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/eventfd.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/sendfile.h>
@@ -17,13 +18,18 @@ namespace {
 
 constexpr Nanos kRenewWordsAfter = 70 * kMillisecond;  // so in every slice, at the least
 constexpr Nanos kWillTimeout = 8 * kSecond, kLeaveWillAgainAfter = 500 * kMillisecond;
-constexpr int kSignalLingersMs = 100;
+constexpr int kBriefBlockMs = 100;
 
 sigset_t only_signal(int number) {
   sigset_t one;
   sigemptyset(&one);
   sigaddset(&one, number);
   return one;
+}
+
+bool sigterm_has_default_action() {
+  struct sigaction action {};
+  return sigaction(SIGTERM, nullptr, &action) == 0 && action.sa_handler == SIG_DFL;
 }
 
 // Going past that limit would raise SIGXFSZ.
@@ -58,48 +64,76 @@ void Tripwire::note_vouch() {
   if (words_ != nullptr) std::atomic_ref(words_->has_vouched).store(1);
 }
 
+void Tripwire::note_loss() {
+  if (words_ != nullptr) std::atomic_ref(words_->lost_in).store(std::atomic_ref(words_->second));
+}
+
 void Tripwire::note_stop() {
   if (words_ != nullptr) std::atomic_ref(words_->exits_as_stopped).store(1);
 }
 
-void Tripwire::renew(Courier& courier) {
-  const Nanos now = runtime_.loop().now();
-  if (words_ == nullptr || dialling_ || now < due_) return;
-  std::atomic_ref(words_->second).store(1 + (now - began_) / kSecond);
-  if (!socket_) return leave_will(courier);
-  due_ = now + kRenewWordsAfter;
-  const auto peer = courier.directory().peers().find(peer_);
-  const bool serves = peer != courier.directory().peers().end() && !peer->second.down && source_ == courier.source_id();
-  // A byte that ends a record parts the old copy from the new one, so that the cork lets only the old one go.
-  if (serves && send(socket_.number(), "", 1, MSG_EOR | MSG_NOSIGNAL) == 1 && queue_words()) return;
-  disarm();
-  leave_will(courier);
+void Tripwire::leave_to_parent() {
+  for (Line& line : lines_) line.socket = Descriptor();
 }
 
-void Tripwire::leave_will(Courier& courier) {
-  std::vector<wire::Address> up;
-  for (const auto& [address, health] : courier.directory().peers()) {
-    if (health.met && !health.down) up.push_back(address);
+void Tripwire::renew(Courier& courier) {
+  if (words_ == nullptr) return;
+  const Nanos now = runtime_.loop().now();
+  std::atomic_ref(words_->second).store(1 + (now - began_) / kSecond);
+  for (Line& line : lines_) {
+    if (line.dialling || now < line.due) continue;
+    if (line.socket) renew(line, courier);
+    line.due = now + (line.socket ? kRenewWordsAfter : kLeaveWillAgainAfter);
+    if (!line.socket) leave_will(line, courier);
   }
-  if (up.empty() || courier.source_id() == 0) return;
-  peer_ = up[runtime_.loop().random() % up.size()];
-  source_ = courier.source_id();
-  dialling_ = true;
-  due_ = runtime_.loop().now() + kLeaveWillAgainAfter;
-  const wire::Will will{job_, courier.sources().all().back().identity().launch, source_};
-  runtime_.leave_will(peer_, wire::to_frame(wire::Will::kType, will), kWillTimeout, [this](Descriptor socket) {
-    dialling_ = false;
-    if (socket) arm(std::move(socket));
-  });
+}
+
+void Tripwire::renew(Line& line, Courier& courier) {
+  const auto& peers = courier.directory().peers();
+  const bool serves = peers.contains(line.peer) && !peers.at(line.peer).down && line.source == courier.source_id();
+  // A byte that ends a record parts the old copy from the new one, so that the cork lets only the old one go.
+  if (!serves || send(line.socket.number(), "", 1, MSG_EOR | MSG_NOSIGNAL) != 1 || !queue_words(line)) disarm(line);
+}
+
+void Tripwire::leave_will(Line& line, Courier& courier) {
+  Directory& directory = courier.directory();
+  const wire::Span* span = directory.span_of(directory.last_window());
+  line.peer.clear();
+  if (span == nullptr || courier.source_id() == 0) {
+    line.due = 0;
+    return;
+  }
+  std::vector<wire::Address> free;
+  for (const wire::Seat& seat : span->seats) {
+    if (!directory.peer(seat.peer).down && std::ranges::count(lines_, seat.peer, &Line::peer) == 0)
+      free.push_back(seat.peer);
+  }
+  if (free.empty()) return;
+  line.peer = free[runtime_.loop().random() % free.size()];
+  line.source = courier.source_id();
+  line.dialling = true;
+  const wire::Will will{job_, courier.sources().all().back().identity().launch, line.source};
+  runtime_.leave_will(line.peer, wire::to_frame(wire::Will::kType, will), kWillTimeout,
+                      [this, &line](Descriptor socket) { arm(line, std::move(socket)); });
+}
+
+void Tripwire::arm(Line& line, Descriptor socket) {
+  const int on = 1;
+  line.dialling = false;
+  if (!socket || setsockopt(socket.number(), IPPROTO_TCP, TCP_CORK, &on, sizeof on) != 0) return;
+  if (!watcher_.joinable() && !start_watcher()) return;
+  line.socket = std::move(socket);
+  line.due = 0;
+  queue_words(line);
 }
 
 // The thread has started before a fork can go ahead, since starting may take locks.
-void Tripwire::arm(Descriptor socket) try {
-  const int on = 1;
+bool Tripwire::start_watcher() try {
   const sigset_t sigterm = only_signal(SIGTERM);
   Descriptor signals(signalfd(-1, &sigterm, SFD_CLOEXEC));
-  if (!signals || setsockopt(socket.number(), IPPROTO_TCP, TCP_CORK, &on, sizeof on) != 0) return;
-  words_->polled = {{{signals.number(), POLLIN, 0}, {socket.number(), POLLIN, 0}}};
+  dismissal_ = Descriptor(eventfd(0, EFD_CLOEXEC));
+  if (!signals || !dismissal_) return false;
+  words_->polled = {{{signals.number(), POLLIN, 0}, {dismissal_.number(), POLLIN, 0}}};
   std::promise<void> starting;
   const std::future<void> started = starting.get_future();
   watcher_ = std::thread([this, kept = std::move(signals), starting = std::move(starting)]() mutable {
@@ -108,39 +142,47 @@ void Tripwire::arm(Descriptor socket) try {
     watch();
   });
   started.wait();
-  socket_ = std::move(socket);
-  due_ = 0;
-  queue_words();
+  return true;
 } catch (const std::system_error&) {  // the process may have no more threads
+  return false;
 }
 
-// If the process survives the signal, the job handles it or has blocked it for now.
+// If the process survives the signal, the job handles it or has blocked it. It may yet crash, so the note goes. But the
+// C library blocks all signals for a moment as it starts a process or a thread, and the death then follows.
 void Tripwire::watch() {
-  auto& [sigterm, hang_up] = words_->polled;
-  while (hang_up.revents == 0) {
-    sigterm.revents = 0;
+  auto& [sigterm, dismissal] = words_->polled;
+  while (dismissal.revents == 0) {
     if (poll(words_->polled.data(), words_->polled.size(), -1) < 0 && errno != EINTR) return;
-    if (sigterm.revents != 0) poll(&hang_up, 1, kSignalLingersMs);
+    if (sigterm.revents != 0 && sigterm_has_default_action()) poll(&dismissal, 1, kBriefBlockMs);
+    sigterm.revents = 0;
+    for (pollfd pending = sigterm; dismissal.revents == 0 && poll(&pending, 1, 0) > 0;)
+      poll(&dismissal, 1, kBriefBlockMs);
   }
 }
 
 // Unlike `send`, `sendfile` makes no copy, and has no flag against SIGPIPE.
-bool Tripwire::queue_words() {
+bool Tripwire::queue_words(const Line& line) {
   off_t offset = 0;
-  if (sendfile(socket_.number(), file_.number(), &offset, wire::kTailBytes) == wire::kTailBytes) return true;
+  if (sendfile(line.socket.number(), file_.number(), &offset, wire::kTailBytes) == wire::kTailBytes) return true;
   const sigset_t sigpipe = only_signal(SIGPIPE);
   const timespec at_once{};
   if (errno == EPIPE) sigtimedwait(&sigpipe, nullptr, &at_once);
   return false;
 }
 
-void Tripwire::disarm() {
-  if (!socket_) return;
+void Tripwire::disarm(Line& line) {
+  if (!line.socket) return;
   const wire::LastWords no_stop;
-  if (std::atomic_ref(words_->exits_as_stopped) == 0) send(socket_.number(), &no_stop, sizeof no_stop, MSG_NOSIGNAL);
-  shutdown(socket_.number(), SHUT_RDWR);
+  if (std::atomic_ref(words_->exits_as_stopped) == 0)
+    send(line.socket.number(), &no_stop, sizeof no_stop, MSG_NOSIGNAL);
+  line.socket = Descriptor();
+}
+
+void Tripwire::disarm() {
+  for (Line& line : lines_) disarm(line);
+  if (!watcher_.joinable()) return;
+  eventfd_write(dismissal_.number(), 1);
   watcher_.join();
-  socket_ = Descriptor();
 }
 
 }  // namespace holdup::client

@@ -1,4 +1,4 @@
-// Lets a peer know that SIGTERM has killed the process (wire/will.hpp), though no code runs after the signal.
+// Lets peers know that SIGTERM has killed the process (wire/will.hpp), though no code runs after the signal.
 //
 // Only the signal's default action stops all threads at once. Under any handler the others run on, and may take the end
 // of their input for success. So the kernel does the telling, in two steps:
@@ -30,31 +30,41 @@ class Tripwire {
   // From any thread, with no lock or allocation. A worker's opening is noted before it can record.
   void note_opening(WorkerId worker);
   void note_vouch();
+  void note_loss();
   // The process exits with the status of a stop, and the shipper may be unable to say so.
   void note_stop();
-  // In a child of fork, which would otherwise keep the connection open after its parent's death.
-  void leave_to_parent() { socket_ = Descriptor(); }
+  // In a child of fork, which would otherwise keep the connections open after its parent's death.
+  void leave_to_parent();
 
   // On the shipper's thread, with all signals blocked: in each round, and after the last.
   void renew(Courier& courier);
   void disarm();
 
  private:
-  void leave_will(Courier& courier);
-  void arm(Descriptor socket);
+  // The connection to one peer that has the will.
+  struct Line {
+    Descriptor socket;
+    wire::Address peer;
+    wire::SourceId source = 0;
+    bool dialling = false;
+    Nanos due = 0;  // the next renewal, or the next try at a peer
+  };
+
+  void renew(Line& line, Courier& courier);
+  void leave_will(Line& line, Courier& courier);
+  void arm(Line& line, Descriptor socket);
+  void disarm(Line& line);
+  bool queue_words(const Line& line);
+  bool start_watcher();
   void watch();
-  bool queue_words();
 
   wire::Runtime& runtime_;
   const std::string job_;
-  Descriptor file_, socket_;
+  Descriptor file_, dismissal_;       // the second ends the watcher
   wire::LastWords* words_ = nullptr;  // in the file, if there is one
   std::atomic<std::size_t> openings_{0};
   std::thread watcher_;
-  wire::Address peer_;
-  wire::SourceId source_ = 0;
-  bool dialling_ = false;
-  Nanos due_ = 0;  // the next renewal, or the next try at a peer
+  std::array<Line, 2> lines_;  // so that a stop is told though one peer fails
   const Nanos began_;
 };
 
