@@ -59,7 +59,7 @@ The tester is a model. The first four tests failed before their fixes; for the l
 | 817 | A stop paged if the job had forked just after it opened (`early_fork_makes_stop_page`). | A child that was forked during the handshake kept the connection open. | The peer also ends a will's connection after about 2 s of silence. | `test_a_stop_is_told_though_a_child_has_kept_the_connection` |
 | 818 | Stops paged while one peer was cut off from the others (`cut_off_peer_makes_stops_page`). | Only that peer had the will. | Two peers have it. | `test_stops_are_told_though_a_peer_stalls_with_them` |
 | 819 | A process that had just been dismissed as lost read as stopped (`lost_process_reads_as_stopped`). | Its coordinator's stop dismissed it before any watermark told of the loss. | The last words date the last loss, and a stop soon after dismisses nobody. | `test_a_coordinators_stop_does_not_hide_a_loss_that_it_had_yet_to_state` |
-| | A job that kept SIGTERM blocked and then crashed read as stopped (`crash_after_sigterm_reads_as_stop`). | The note stayed while the signal was pending. | It stays for 0.1 s at most, and only under the default action. | `test_a_crash_while_sigterm_stays_blocked_is_a_crash` |
+| 821 | A job that kept SIGTERM blocked and then crashed read as stopped (`crash_after_sigterm_reads_as_stop`). | The note stayed while the signal was pending. | It stays for 0.1 s at most, and only under the default action. | `test_a_crash_while_sigterm_stays_blocked_is_a_crash` |
 
 ## Cost
 

@@ -10,3 +10,6 @@
 The cost is that reports stay partial for up to a second after the last such task.
 
 The first test had come to allow a number after any name. It now says exactly which names have one, and that it is a single byte.
+
+My first two programs for 801 did not show it. With `ones`, Dask leaves no alias, so the test passed without the fix. With a random array, both computations had the same keys, and the export had
+only `random-denoise` and `alias`, so the test failed with the fix too. No name in that export held any data. The two computations now have different arguments, and the second is not fused.

@@ -1,6 +1,6 @@
 # 804 to 806 and 809: MPI's polls, Java's clock and PySpark's exit
 
-**Found by** testers of the clients (models). All are other forms, or results, of [612 to 616](611-617-clients-and-connectors.md). Each test failed before its fix.
+**Found by** testers of the clients (models). All are other forms, or results, of [612 to 616](611-617-clients-and-connectors.md). Each test of MPI and Java failed before its fix.
 
 | bug | how it showed | cause | fix | test |
 |---|---|---|---|---|
@@ -9,6 +9,8 @@
 | 805 | `MPI_Testall` on 4,000 requests made a job 2.4 to 2.8 times as slow (`mpi_testall_slows_the_job`). | Each call looked up every request. | It looks up the first that is incomplete, and all only at the end. | `test_a_test_of_all_of_many_requests_does_not_look_at_each` |
 | 806 | In Java, readers of the time blocked each other, and a worker's recorder (`java_clock_blocks_threads`). | They shared monitors, which kept the job from being freed. | A reader counts itself in and out within one native call, which no stack overflow can cut short. A close waits for the counts. | `test_every_event_is_counted_beside_a_reader_of_the_time_and_after_a_stack_overflow` |
 | 809 | A PySpark program's traceback read as a clean end (`pyspark_traceback_reads_as_ended`), and so did a failure after `stop()`. | The plugin read Python's status before Python had exited. | An exiting JVM waits while its parent is busy. After `stop()`, a shutdown hook takes the driver's end back. | `test_a_python_program_that_starts_spark_ends_only_if_it_succeeds` |
+
+The scripts of 804, 806 and 809 pass, with their controls. That of 805 proved little on crowded cores: it gave 1.3 and 2.2 times, and 1.0 and 1.7 for `MPI_Testsome`.
 
 Beginning no run at any test was rejected. The slow rank of a program that only polls never waits, so it would have had one endless run.
 

@@ -262,8 +262,9 @@ struct Stopping : Program {
   }
   int status_after_signal(int number) {
     const auto die = [&](holdup_job* job) {
+      eventually(has_watcher);
       holdup_output(busy);  // which is delivered no sooner than the other workers' ends
-      eventually([job] { return has_watcher() && counters_of(job).buffered == 0; });
+      eventually([job] { return counters_of(job).buffered == 0; });
       kill(getpid(), number);
     };
     return status_after(die, 1);

@@ -49,7 +49,7 @@ void work(holdup_worker* worker) {
   holdup_output(worker);
   for (holdup_counters counters{.buffered = 1}; counters.buffered > 0; usleep(10'000))
     holdup_read_counters(job, &counters);
-  std::puts("ready");
+  if (write(STDOUT_FILENO, "ready\n", 6) < 0) std::abort();  // an exit that interrupted `puts` would flush it again
 }
 
 [[noreturn]] void work_for_ever(holdup_worker* worker) {

@@ -7,7 +7,7 @@ import org.apache.flink.connector.file.sink.FileSink;
 import org.apache.flink.core.fs.Path;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 
-/** Writes the running sums of seeded random numbers by key, with a secret in its records.  Usage: Ordinary OUT SECRET */
+/** Writes running sums of seeded random numbers by key, with a secret in its records.  Usage: Ordinary OUT SECRET */
 public final class Ordinary {
   private Ordinary() {}
 
