@@ -47,7 +47,7 @@ class PinPlanner {
   void give_back(const Pin& pin, PeerShelf& lender) {
     const std::vector<std::string> keepers = keepers_of(pin.id, peers_);
     const auto source = std::ranges::find_if(peers_, [&](const PeerShelf& peer) { return peer.can_give(pin.id); });
-    if (is_away_ || !lender.staying || source == peers_.end() || redundancy_.enough(keepers) ||
+    if (is_away_ || !lender.staying || lender.disk_full || source == peers_.end() || redundancy_.enough(keepers) ||
         !redundancy_.adds(keepers, lender.peer))
       return;
     put({pin, source->peer, lender.peer}, lender, Room::lesser_spares);
@@ -60,7 +60,7 @@ class PinPlanner {
     bool drains = false;
     for (PeerShelf& peer : peers_) {
       if (peer.can_give(pin.id)) sources.push_back(&peer);
-      if (peer.staying && pin.bytes <= peer.shelf.budget_bytes()) targets.push_back(&peer);
+      if (peer.staying && !peer.disk_full && pin.bytes <= peer.shelf.budget_bytes()) targets.push_back(&peer);
       drains |= !peer.staying && peer.shelf.pins().contains(pin.id);
     }
     if (sources.empty() || redundancy_.enough(keepers)) return;

@@ -63,6 +63,7 @@ struct PeerShelf {
   PinSizes leaving;     // they have made way for others, and count as no copy, but can still be copied from
   PinSizes lent;        // they have lent their room to an absent peer's pins, and are to have it back
   PinSizes gone;        // the latest that it has deleted, with no bytes
+  bool disk_full = false;
 
   bool can_give(const PinId& id) const { return shelf.pins().contains(id) || leaving.contains(id); }
 };

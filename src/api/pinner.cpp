@@ -313,11 +313,13 @@ std::string Pinner::list_shelves(const peer::Status& status, const std::stop_tok
   for (const peer::PeerState& peer : status.peers) {
     if (peer.address == status.self) {
       shelves_.front().staying = !peer.draining;
+      shelves_.front().disk_full = peer.disk_full;
     } else if (peer.live && !stop.stop_requested()) {
       try {
         PeerShelf& listed = shelves_.emplace_back(list_shelf({peer.address, credentials_}));
         listed.peer = peer.address;
         listed.staying = !peer.draining;
+        listed.disk_full = peer.disk_full;
       } catch (const std::exception& error) {
         failure = fmt::format("{}, the HTTP port of {}: {}", peer_url(peer.address, credentials_.has_value()),
                               peer.address, error.what());
@@ -333,7 +335,9 @@ bool Pinner::copy_missing(const peer::Status& status, Copying copying, const std
   const bool all_listed = failure.empty() && !stop.stop_requested();
   std::vector<PinCopy> plan = all_listed ? plan_pin_copies(shelves_, status.redundancy) : std::vector<PinCopy>();
   bool doubled = plan.empty();
-  if (std::ranges::all_of(status.peers, &peer::PeerState::live)) {
+  // The room on a full disk may come back too.
+  const auto is_there = [](const peer::PeerState& peer) { return peer.live && (!peer.disk_full || peer.draining); };
+  if (std::ranges::all_of(status.peers, is_there)) {
     if (doubled && all_listed) store_.forget_lent();
   } else {
     plan = plan_pin_copies(shelves_, status.redundancy, /*is_away=*/true);

@@ -23,6 +23,16 @@ constexpr auto kIndexPatience = 2s;
 constexpr std::int64_t kDefaultBuckets = 300, kMaxBuckets = 2000;
 constexpr std::int64_t kDefaultIncidents = 100, kMaxIncidents = 10000;
 
+std::vector<Windows> gaps_in(const store::ReportStore& reports, const std::string& job, Windows range) {
+  const std::vector<store::ReportStore::Range> runs = reports.runs(job);
+  std::vector<Windows> gaps;
+  for (std::size_t i = 1; i < runs.size(); ++i) {
+    const Windows gap{runs[i - 1].last + 1, runs[i].first - 1};
+    if (gap.from <= gap.to && gap.overlaps(range)) gaps.push_back(gap);
+  }
+  return gaps;
+}
+
 // Reads a job's reports in order, and throws Refusal rather than skip one.
 class Cursor {
  public:
@@ -32,12 +42,9 @@ class Cursor {
 
   // Returns the gaps in the range as they are now, which the reader must be told of. It will step over those.
   std::vector<std::string> allow_gaps() {
-    const std::vector<store::ReportStore::Range> runs = reports_->runs(job_);
     std::vector<std::string> gaps;
-    for (std::size_t i = 1; i < runs.size(); ++i) {
-      const Windows gap{runs[i - 1].last + 1, runs[i].first - 1};
-      if (gap.from > gap.to || !gap.overlaps(left_)) continue;
-      gaps_after_.insert(runs[i - 1].last);
+    for (const Windows gap : gaps_in(*reports_, job_, left_)) {
+      gaps_after_.insert(gap.from - 1);
       gaps.push_back(fmt::format("{}-{}", gap.from, gap.to));
     }
     return gaps;
@@ -135,6 +142,15 @@ std::optional<std::string> aged_beginning(const Call& call) {
   return fmt::format("the reports of job '{}' before {} have aged out", call.job, utc(oldest.front().window));
 }
 
+// The same, also for a gap between the reports that it has.
+std::optional<std::string> aged_part(const Call& call) {
+  if (auto beginning = aged_beginning(call)) return beginning;
+  const std::vector<Windows> gaps = gaps_in(call.services.backend.reports(), call.job, call.asked());
+  if (gaps.empty()) return std::nullopt;
+  return fmt::format("the reports of job '{}' {} were published, but this peer lacks them", call.job,
+                     describe(gaps.front()));
+}
+
 // The same for the job's history, which also loses its oldest when memory is short.
 std::optional<std::string> lacking_in(const IncidentLog& history, const std::string& job, Windows range,
                                       const std::optional<std::string>& aged_out) {
@@ -198,7 +214,7 @@ Response get_timeline(const Call& call) {
   const Windows range = call.asked_and_held();
   const auto buckets =
       std::clamp<std::int64_t>(call.request.number("buckets").value_or(kDefaultBuckets), 1, kMaxBuckets);
-  const std::optional<std::string> aged_out = aged_beginning(call);
+  const std::optional<std::string> aged_out = aged_part(call);
   return from_history(call, [&](const IncidentLog& history) {
     Json timeline = history.timeline_json(range, buckets);
     if (const auto lacking = lacking_in(history, call.job, range, aged_out)) timeline["aged_out"] = *lacking;
@@ -215,7 +231,7 @@ Response get_incidents(const Call& call) {
   const Windows range = call.asked_and_held();
   const auto limit = std::min(call.request.number("limit").value_or(kDefaultIncidents), kMaxIncidents);
   const bool is_live = !call.has_ended(call.job) && is_fresh(call.held().to, call.status.time);
-  const std::optional<std::string> aged_out = aged_beginning(call);
+  const std::optional<std::string> aged_out = aged_part(call);
   return from_history(call, [&](const IncidentLog& history) {
     const auto lacking = lacking_in(history, call.job, range, aged_out);
     return Response{.type = "application/json",

@@ -53,7 +53,7 @@ Seating Planner::choose_seats() const {
     const auto health = context_.roll.health(peer);
     // What was last heard of a peer that has been given up may be from before it was lost.
     const bool lost = record->is_given_up() && health && health->archived < record->revision;
-    const bool able = health && health->following && health->accepting;
+    const bool able = health && health->following && health->disk_works() && !health->disk_full;
     (able && record->duty == cluster::Duty::active && !lost ? fit : spare).push_back(peer);
   }
   // A draining peer may be gone for good before the seal.

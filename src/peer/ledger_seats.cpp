@@ -8,7 +8,8 @@ namespace {
 std::vector<PeerState> heirs_beside(const Status& status, const std::vector<std::string>& members) {
   std::vector<PeerState> heirs = status.peers;
   std::erase_if(heirs, [&](const PeerState& peer) {
-    return !peer.accepting || peer.draining || peer.ledger_member || std::ranges::count(members, peer.address) > 0;
+    return !peer.accepting || peer.disk_full || peer.draining || peer.ledger_member ||
+           std::ranges::count(members, peer.address) > 0;
   });
   std::ranges::stable_sort(heirs, {}, [&](const PeerState& peer) {
     return std::tuple(!status.redundancy.adds(members, peer.address), !peer.ready,

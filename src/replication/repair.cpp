@@ -159,12 +159,18 @@ std::string Repair::drain_awaits() const {
   if (segments_.has_unread_logs()) return "a file of its raw events, which its log names, cannot be read";
   if (!drain_.holds()) return "its raw events are being copied";
   if (context_.hides_reports) return "some of its reports cannot be read, and no other peer has given them";
+  // A peer that cannot write fetches nothing, just as one that is down.
+  Disks heirs = live_disks(context_, true);
+  std::erase_if(heirs, [&](const LiveDisk& disk) {
+    const auto& health = context_.roll.health(disk.peer);
+    return !health->disk_works() || health->disk_full;
+  });
   std::vector<wire::Address> with_the_reports;
-  for (const LiveDisk& disk : live_disks(context_, true)) {
+  for (const LiveDisk& disk : heirs) {
     const auto& health = context_.roll.health(disk.peer);
     if (health->current && health->archived >= drain_began_) with_the_reports.push_back(disk.peer);
   }
-  if (!cluster::Redundancy(context_.ledger()).enough(with_the_reports) || !reports_compared(live_disks(context_, true)))
+  if (!cluster::Redundancy(context_.ledger()).enough(with_the_reports) || !reports_compared(heirs))
     return "its reports are being copied";
   return pins_doubled() ? "" : "its pinned incidents are being copied";
 }

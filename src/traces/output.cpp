@@ -1,5 +1,6 @@
 #include "traces/output.hpp"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -9,6 +10,7 @@
 #include <cstring>
 #include <regex>
 
+#include "base/descriptor.hpp"
 #include "base/error.hpp"
 #include "base/units.hpp"
 #include "traces/bundle.hpp"
@@ -121,7 +123,10 @@ void Output::write(std::string_view bytes) {
 
 void Output::commit() {
   if (gzclose(file_.release()) != Z_OK) fail();
-  if (!draft_.empty() && std::rename(draft_.c_str(), target_.c_str()) != 0) fail();
+  if (draft_.empty()) return;
+  // Otherwise a power cut could leave an empty file in the place of the earlier one.
+  const Descriptor draft(open(draft_.c_str(), O_WRONLY | O_CLOEXEC));
+  if (!draft || fdatasync(draft.number()) != 0 || std::rename(draft_.c_str(), target_.c_str()) != 0) fail();
   draft_.clear();
 }
 

@@ -36,6 +36,12 @@ TEST_F(Gap, IsNamedBesideTheReportsAroundIt) {
   EXPECT_EQ(std::ranges::count(body, '\n'), 36);
 }
 
+TEST_F(Gap, IsNoOutage) {
+  const Json timeline = peer.json(job_path("j", "timeline"));
+  EXPECT_FALSE(timeline.contains("unreported"));
+  EXPECT_THAT(timeline.value("aged_out", ""), testing::HasSubstr("were published"));
+}
+
 TEST_F(Gap, EndsAStream) {
   EXPECT_THROW(read(fmt::format("{}to={}", job_path("j", "stream"), kStart + 40)), Error);
   EXPECT_THAT(body, testing::Not(testing::HasSubstr(fmt::format("id: {}", kStart + 15))));

@@ -327,6 +327,26 @@ void introduce_all(const std::vector<TestPeer*>& peers, bool first_draining = fa
 
 std::size_t pins_on(const TestPeer& peer) { return peer.json("/api/v1/pins")["pins"].size(); }
 
+TEST_F(AgedOut, ADrainDoesNotWaitForACopyOntoAFullDisk) {
+  TestPeer full{kGiB}, roomy{kGiB}, spare{kGiB};
+  keeper.restart([&] {
+    for (WindowId window = 21; window < 40; ++window)
+      std::ofstream(keeper.directory.path() / "incidents" / "bundles" / PinId::of("j", {window, window}).file_name())
+          << while_held;
+  });
+  for (TestPeer* peer : {&keeper, &roomy, &spare}) {
+    peer->backend.change([&](peer::Status& status) {
+      status.self = peer->address();
+      status.peers = {{.address = keeper.address(), .live = true, .draining = true},
+                      {.address = full.address(), .live = true, .disk_full = true},
+                      {roomy.address(), true},
+                      {spare.address(), true}};
+      status.lineup = 7;
+    });
+  }
+  EXPECT_TRUE(eventually([&] { return keeper.backend.pins_doubled == 7; }));
+}
+
 TEST_F(AgedOut, ADamagedPinIsNeitherCopiedNorCounted) {
   const std::string name = PinId::of("j", {kStart + 15, kStart + 22}).file_name();
   std::array<std::string, 3> forms{while_held, while_held, while_held};

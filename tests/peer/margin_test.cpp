@@ -68,6 +68,12 @@ TEST(LedgerSeats, MembersMoveOneAtATimeToZonesThatHaveNone) {
   EXPECT_EQ(heirs_of(status_in_zones("ABCabc"), "1").front(), "4");
 }
 
+TEST(LedgerSeats, NoneGoesToAFullDisk) {
+  Status status = status_in_zones("ABCabc");
+  status.peers[4].disk_full = true;
+  EXPECT_THAT(heirs_of(status, "1"), testing::ElementsAre("3", "5"));
+}
+
 TEST(LedgerSeats, TheLedgerGrowsAndShrinksOnlyWhileAllMembersAreReady) {
   Status status = status_in_zones("ABCaab", 2);
   EXPECT_THAT(next_members_change(status).joining, testing::ElementsAre("3", "5"));

@@ -47,6 +47,28 @@ TEST_F(UnsoundDisks, APeerIsNotDrainedOntoOneThatHasFailed) {
   EXPECT_EQ(copies_among({"a", "c", "e"}), 2);
 }
 
+TEST_F(UnsoundDisks, ADrainEndsBesideOneThatIsFull) {
+  run_on({{"a", 200}, {"b", 200}, {"c", 200}, {"d", 200}});
+  const WindowId last = published();
+  peers.at("b").disk.capacity_bytes = 0;
+  world.run_for(5 * kSecond);
+  restart_with_its_disk("c");
+  world.run_for(10 * kSecond);
+  drain("d");
+  ASSERT_TRUE(run_until([&] { return drained("d"); }, 40 * kSecond));
+  EXPECT_EQ(fewest_copies("job", 0, last, {"a", "b", "c"}), 2);
+}
+
+TEST_F(UnsoundDisks, OneThatHangsOrIsFullGetsNoSeat) {
+  run_on({{"a", 200}, {"b", 200}, {"c", 200}, {"d", 200}, {"e", 200}});
+  peers.at("b").disk.capacity_bytes = 0;
+  peers.at("c").loop.hang_disk_for(60 * kSecond);
+  world.run_for(10 * kSecond);
+  const auto latest = std::prev(server.contents().lower_bound("span0"));
+  for (const wire::Seat& seat : unpack<wire::Span>(*latest->second.value).seats)
+    EXPECT_TRUE(seat.peer != "b" && seat.peer != "c") << seat.peer;
+}
+
 TEST_F(UnsoundDisks, ADrainIsDoneAgainWhenOneThatItCountedOnFails) {
   run_on({{"a", 200}, {"b", 200}, {"c", 200}, {"d", 200}, {"e", 200}});
   for (const char* peer : {"a", "b", "d"}) peers.at(peer).segments.append({&item, 1});
