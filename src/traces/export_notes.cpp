@@ -17,6 +17,8 @@ namespace {
 
 using nlohmann::json;
 
+constexpr int kFirstVersionWithLastNote = 4;
+
 std::string dump(const json& value) { return value.dump(-1, ' ', false, json::error_handler_t::replace); }
 
 std::string line(WorkerId worker, const json& note, const segment::Names& names = {}) {
@@ -95,6 +97,8 @@ std::string clock_note(WorkerId worker, Nanos time, segment::Clock clock) {
 
 std::string cease_note(WorkerId worker, Nanos time) { return line(worker, {{"cease", time}}); }
 
+std::string last_note() { return line(0, {{"last", true}}); }
+
 void apply_note(WorkerId worker, const segment::Names& names, std::string_view text, Trace& trace) try {
   // Making an integer of a number that is too large for one is undefined.
   const auto no_floats = [](int /*depth*/, json::parse_event_t /*event*/, const json& value) {
@@ -107,9 +111,10 @@ void apply_note(WorkerId worker, const segment::Names& names, std::string_view t
       throw Error(fmt::format("it is an export of version {}, and this holdup reads versions 1 to {}", version,
                               kExportVersion));
     }
-    return trace.begin_export(note.at("previous"));
+    return trace.begin_export(note.at("previous"), note["version"] >= kFirstVersionWithLastNote);
   }
   if (!trace.is_export()) throw Error("the export's first line is missing");
+  if (note.contains("last")) return trace.end_export();
   if (note.contains("window")) return trace.add_window(window_in(note["window"]));
   if (note.contains("begin")) return apply_begin(worker, names, note["begin"], trace);
   if (note.contains("incarnation")) return trace.select({worker, note["incarnation"]});

@@ -8,6 +8,7 @@
 //   incarnation         the worker's next lines are this incarnation's; needed only when two overlap
 //   clock               from `t` on, this was added to the worker's clock; an export's times need no more correction
 //   cease               the worker has no segments from this time on
+//   last                the last line, from version 4 on
 #pragma once
 
 #include <string>
@@ -16,7 +17,7 @@
 
 namespace holdup::traces {
 
-inline constexpr int kExportVersion = 3;
+inline constexpr int kExportVersion = 4;
 
 // Each of these gives a whole line.
 std::string first_note(std::string_view previous_report);
@@ -25,6 +26,7 @@ std::string begin_note(const segment::Segment& segment, Incarnation incarnation)
 std::string incarnation_note(segment::Key key);
 std::string clock_note(WorkerId worker, Nanos time, segment::Clock clock);
 std::string cease_note(WorkerId worker, Nanos time);
+std::string last_note();
 
 // Throws Error if the note is malformed or out of place.
 void apply_note(WorkerId worker, const segment::Names& names, std::string_view note, Trace& trace);

@@ -232,6 +232,7 @@ void write_jsonl(BundleReader& bundle, const ByteSink& sink) {
     for (const std::vector<Blob>& segments : window->sealed.slices) writer.add(segments);
   }
   writer.finish();
+  sink(last_note());
 }
 
 }  // namespace holdup::traces

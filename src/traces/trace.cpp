@@ -101,6 +101,7 @@ void Trace::add(const Event& event) {
 }
 
 void Trace::close() {
+  if (awaits_last_note_) throw Error("the export is cut short; export or copy it again");
   if (is_export_ ? windows_.empty() : lives_.empty()) throw Error("it has no events");
   is_export_ ? refuse_lives_beyond_windows() : refuse_gaps();
   if (is_export_) refuse_unended_lives();
@@ -118,9 +119,10 @@ void Trace::close() {
                            [](const Life& life) { return std::tuple(life.generation, life.key.worker, life.first); });
 }
 
-void Trace::begin_export(std::string previous_report) {
+void Trace::begin_export(std::string previous_report, bool has_last_note) {
   if (is_export_ || !lives_.empty()) throw Error("an export begins here, so it must be a file of its own");
   is_export_ = true;
+  awaits_last_note_ = has_last_note;
   previous_report_ = std::move(previous_report);
 }
 

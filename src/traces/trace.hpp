@@ -65,7 +65,8 @@ class Trace {
   void close();
 
   // An export says what a plain trace leaves to be worked out: see export_notes.hpp.
-  void begin_export(std::string previous_report);
+  void begin_export(std::string previous_report, bool has_last_note);
+  void end_export() { awaits_last_note_ = false; }
   void add_window(const analysis::WindowSpec& spec);
   void begin_life(segment::Key key, const segment::Names& names, Nanos time, const segment::State& opening);
   // The worker's next events are this incarnation's.
@@ -128,7 +129,7 @@ class Trace {
   std::uint64_t events_ = 0;
   Nanos length_ = 0;
 
-  bool is_export_ = false;
+  bool is_export_ = false, awaits_last_note_ = false;
   std::string previous_report_;
   std::vector<analysis::WindowSpec> windows_;
   std::map<segment::Key, std::size_t> latest_lives_;

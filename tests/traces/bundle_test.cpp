@@ -169,12 +169,7 @@ TEST(Bundle, ItsJsonLinesAreRefusedIfCutAtTheEndOfALine) {
   BundleReader reader(input);
   std::string text;
   write_jsonl(reader, append_to(text));
-  // A cut where no worker is running leaves no sign.
-  const std::size_t first_life = text.find(R"("begin")"), second_generation = text.find(R"("generation":2)");
-  const std::size_t all_ceased = text.find('\n', text.rfind(R"("cease")", second_generation));
-  const std::size_t next_life = text.find(R"("begin")", second_generation);
-  for (std::size_t end = text.find('\n', first_life); end + 1 < text.size(); end = text.find('\n', end + 1)) {
-    if (end >= all_ceased && end < next_life) continue;
+  for (std::size_t end = text.find('\n'); end + 1 < text.size(); end = text.find('\n', end + 1)) {
     ASSERT_THAT([&] { reports_of(text.substr(0, end + 1)); }, ThrowsMessage<Error>(HasSubstr("cut short"))) << end;
   }
 }
@@ -262,8 +257,8 @@ TEST(Bundle, RefusesANewerVersionByName) {
   std::string bundle = bundle_of(data_file("examples/lost-send.jsonl"));
   bundle[kBundleMagic.size()] = 2;
   EXPECT_THAT([&] { windows_of(bundle); }, ThrowsMessage<Error>(HasSubstr("version 2")));
-  EXPECT_THAT([] { trace_of(R"({"worker":0,"ev":"name","holdup":{"version":4}})"); },
-              ThrowsMessage<Error>(HasSubstr("version 4")));
+  EXPECT_THAT([] { trace_of(R"({"worker":0,"ev":"name","holdup":{"version":5}})"); },
+              ThrowsMessage<Error>(HasSubstr("version 5")));
 }
 
 TEST(Bundle, OpensTheSamplesOfVersionOne) {

@@ -59,6 +59,10 @@ TEST(ToldFields, AreReadFromTheSampleOfVersionThree) {
   EXPECT_EQ(events_in(converted(data_file("formats/version-3-export.jsonl"))), events_in(told_trace()));
 }
 
+TEST(ToldFields, AreReadFromTheSampleOfVersionFour) {
+  EXPECT_EQ(events_in(converted(data_file("formats/version-4-export.jsonl"))), events_in(told_trace()));
+}
+
 TEST(ToldFields, AreReadAlikeOnceTheirShapeIsKnown) {
   std::string text;
   for (int i = 0; i < 3; ++i) {
