@@ -4,9 +4,11 @@
 
 **Cause.** The roster has five members before etcd has more than three voters. A recovery then started all three old members. If one had an old disk and another lagged, those two could elect each other, and lose committed writes.
 
-**Fix.** If two members belong to the ledger but have no log, or only a learner's, the latest log is started with one other at a time. That is safe with any number of voters. Three are started only after four such rounds have elected nobody.
+**Fix.** Each member now reads from etcd's snapshot and log how many voters it will count on. Two members that are behind never start together if the later of them has three voters or fewer.
+That also covers two backups from before the ledger grew, which a later round of recovery could start together.
 
-**What is left.** A log does not show how many voters there are, so failed rounds stand in for that knowledge. If four fail for another reason, the old risk returns.
-Where there are more voters after all, the recovery takes those four rounds longer.
+**The first fix** guessed the voters from which members had no log, and started three after four failed rounds. The old risk then returned.
 
-**Test.** `Recovery.OfFiveThatWereStillGrowingTheLatestLogFirstStartsWithOneOther` failed before the fix. It tests the plan, and runs no etcd.
+**What is left.** If only the latest log knows of a fourth voter, it needs both of the others. They start after four rounds, and only if one has all that it knows to be committed. A backup of the last moments could still lose a write there.
+
+**Tests.** `Recovery.OfFiveThatWereStillGrowingTheLatestLogStartsWithOneOther` and `OfFiveTwoBackupsFromBeforeTheyGrewNeverStartTogether` test the plan. `Supervision.ALogShowsWhetherTheLedgerHadGrown` reads a real etcd's files. The loss itself has never been shown.

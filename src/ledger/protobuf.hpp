@@ -38,6 +38,11 @@ class ProtoReader {
     visit(field, protozero::pbf_wire_type::varint, [&](protozero::pbf_reader& at) { value = at.get_uint64(); });
     return value;
   }
+  std::vector<std::uint64_t> numbers(int field) const {  // that are repeated, and not packed
+    std::vector<std::uint64_t> all;
+    visit(field, protozero::pbf_wire_type::varint, [&](protozero::pbf_reader& at) { all.push_back(at.get_uint64()); });
+    return all;
+  }
   std::vector<ProtoReader> list(int field) const {
     std::vector<ProtoReader> all;
     visit(field, protozero::pbf_wire_type::length_delimited, [&](protozero::pbf_reader& at) {

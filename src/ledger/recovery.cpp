@@ -6,12 +6,13 @@
 #include <numeric>
 #include <span>
 
+#include "ledger/voters.hpp"
+
 namespace holdup::ledger {
 namespace {
 
 constexpr Nanos kStepTimeout = 10 * kSecond;
-constexpr std::uint64_t kFoundingTerm = 1;  // of the entries that name the founders, before any election
-constexpr int kTriesWithLatest = 2;         // before a plan that takes a risk is tried
+constexpr int kTriesWithLatest = 2;  // before a plan that takes a risk is tried
 constexpr Nanos kTimeToListen = 500 * kMillisecond;
 // From etcd 3.5 on, a member that joins waits 6 s for each that runs without a quorum.
 constexpr Nanos kTimeToJoin = 8 * kSecond;
@@ -72,15 +73,12 @@ void require_quorum_of_logs(const std::vector<Candidate>& ranked) {
   }
 }
 
-// While the ledger grows to five, or two members rejoin, etcd has three voters, and any two can elect each other. If
-// it has more after all, two that are started elect nobody, so three are started only once that has been tried.
-std::size_t quorum_to_try(const std::vector<Candidate>& ranked, int attempt) {
-  const auto is_joining = [](const Candidate& member) {
-    return member.home != 0 && (member.log.index == 0 || member.log.unpromoted);
-  };
-  const bool may_have_three_voters = ranked.size() - std::ranges::count_if(ranked, is_joining) <= kLeastMembers;
-  const bool is_risky = may_have_three_voters && merit(ranked[1]) != merit(ranked[0]);
-  return majority_of(is_risky && attempt < 2 * kTriesWithLatest ? kLeastMembers : ranked.size());
+// Whether that member could be elected by one with an earlier log still, and so lose what the latest log has. It needs
+// no third vote if its log is from before the ledger grew to five, or from while two members were rejoining.
+bool could_usurp(const Candidate& member, const Candidate& latest, int attempt) {
+  if (merit(member) == merit(latest) || !member.log.few_voters) return false;
+  // The fourth voter had only just been promoted, and the latest log needs both of their votes.
+  return attempt < 2 * kTriesWithLatest || latest.log.few_voters || !has_all_committed(member.log, latest.log);
 }
 
 // Every other attempt starts the best quorum, with any further logs that are as late. The attempts in between take
@@ -88,12 +86,14 @@ std::size_t quorum_to_try(const std::vector<Candidate>& ranked, int attempt) {
 std::vector<Order> plan_resuming(const std::vector<Candidate>& ranked, int attempt) {
   using Places = unsigned;  // a bit for each
   const auto first_so_many = [](auto count) -> Places { return (1U << static_cast<unsigned>(count)) - 1; };
-  const std::size_t quorum = quorum_to_try(ranked, attempt);
+  const std::size_t quorum = majority_of(could_usurp(ranked[1], ranked[0], attempt) ? kLeastMembers : ranked.size());
   const Places latest = first_so_many(std::ranges::count(ranked, merit(ranked.front()), merit));
   const Places usable = first_so_many(std::ranges::count_if(ranked, &LogEnd::usable, &Candidate::log));
   Places started = latest | first_so_many(quorum);
   std::vector<Places> others;
   for (Places some = first_so_many(quorum) + 1; some <= usable && latest != first_so_many(ranked.size()); ++some) {
+    const Places behind = some & ~latest;
+    if (std::popcount(behind) > 1 && could_usurp(ranked[std::countr_zero(behind)], ranked[0], attempt)) continue;
     if (std::cmp_equal(std::popcount(some), quorum) && (some & latest) != 0) others.push_back(some);
   }
   const bool doubtful =

@@ -3,6 +3,7 @@
 // Any minority of the disks may be old or empty without showing it. Each committed entry is then still on one of the
 // others, and so in the log that ends latest. Raft never elects a member whose log ends before its voter's. So members
 // are safe to start if those whose logs end earlier are too few to elect each other: one of three, or two of five.
+// What counts there is how many voters their own logs name, which may be fewer than the roster's members.
 //
 // The exception is a latest log that may be a learner's. Once two quorums with it have failed, one without it starts if
 // each has all that it knows to be committed. An old disk would have to lack only the last moments to pass for that.

@@ -11,11 +11,13 @@
 
 #include "base/units.hpp"
 #include "ledger/system.hpp"
+#include "ledger/voters.hpp"
 
 namespace holdup::ledger {
 namespace {
 
 enum RecordType : std::uint64_t { kMetadata = 1, kEntry, kState, kChecksum, kSnapshot };
+constexpr std::uint64_t kConfChangeEntry = 1;
 constexpr std::size_t kSectorBytes = 512;
 constexpr std::size_t kLengthBytes = 8;
 constexpr std::size_t kMaxFrameBytes = 10 * kMiB;
@@ -58,6 +60,7 @@ bool has_blank_sector(std::string_view frame, std::size_t offset) {
 class LogReader {
  public:
   LogEnd end;
+  ConfChanges changes;
 
   // False if the file is damaged.
   bool read(std::string_view file, bool is_last) {
@@ -89,6 +92,10 @@ class LogReader {
     const std::optional<Fields> fields = parse(record->bytes);
     if (checksum_ != checksum || !fields) return false;
     apply(type, fields->number);
+    if (type == kEntry) {
+      changes.erase(changes.lower_bound(end.index), changes.end());
+      if (fields->number[1] == kConfChangeEntry) changes[end.index] = {end.term, std::string(fields->bytes)};
+    }
     return type >= kMetadata && type <= kSnapshot;
   }
 
@@ -117,6 +124,7 @@ LogEnd read_log_end(const std::filesystem::path& etcd_directory) {
     }
     const auto intact = [&](const auto& path) { return reader.read(read_file(path), path == *files.rbegin()); };
     reader.end.usable = std::ranges::all_of(files, intact) && reader.end.index > 0;
+    reader.end.few_voters = count_voters(etcd_directory, reader.changes, reader.end.committed) <= kLeastMembers;
   } catch (const std::runtime_error& error) {
     spdlog::warn("ledger: this member's log cannot be read: {}", error.what());
     reader.end.unreadable = true;

@@ -22,9 +22,10 @@ struct LogEnd {
   std::uint64_t committed = 0;        // an index that is known to be committed
   bool unpromoted = false;            // a hint that its member may still be a learner, which is no help to a quorum
   bool unreadable = false;            // so it may go on past `index`
+  bool few_voters = false;  // as of `committed` there are at most three, or it cannot tell, so two may be a quorum
 
   std::pair<std::uint64_t, std::uint64_t> position() const { return {term, index}; }
-  MSGPACK_DEFINE(usable, ledger, term, index, committed, unpromoted, unreadable)
+  MSGPACK_DEFINE(usable, ledger, term, index, committed, unpromoted, unreadable, few_voters)
 };
 
 // Blocks.

@@ -138,12 +138,29 @@ TEST(Recovery, OfFiveNoThreeStartedMembersCanElectWithoutTheLatestLog) {
 }
 
 // etcd may still have three voters, of which the two with older logs could elect each other.
-TEST(Recovery, OfFiveThatWereStillGrowingTheLatestLogFirstStartsWithOneOther) {
+TEST(Recovery, OfFiveThatWereStillGrowingTheLatestLogStartsWithOneOther) {
   std::vector<Candidate> members = five({log_to(2, 9), log_to(2, 8), log_to(2, 3), kEmpty, kEmpty});
-  for (Candidate& member : members) member.home = members.front().log.ledger;
-  EXPECT_THAT(plan_recovery(members, 0), ElementsAre(resume, resume, stay, stay, stay));
-  EXPECT_THAT(plan_recovery(members, 1), ElementsAre(resume, stay, resume, stay, stay));
+  for (Candidate& member : members) member.log.few_voters = true;
+  members[0].log.committed = 9;
+  for (const bool latest_has_few : {true, false}) {
+    members[0].log.few_voters = latest_has_few;
+    for (int attempt = 0; attempt < 20; attempt += 2) {
+      EXPECT_THAT(plan_recovery(members, attempt), ElementsAre(resume, resume, stay, stay, stay));
+      EXPECT_THAT(plan_recovery(members, attempt + 1), ElementsAre(resume, stay, resume, stay, stay));
+    }
+  }
+  members[0].log.committed = 8;
   EXPECT_THAT(plan_recovery(members, 4), ElementsAre(resume, resume, resume, stay, stay));
+}
+
+TEST(Recovery, OfFiveTwoBackupsFromBeforeTheyGrewNeverStartTogether) {
+  std::vector<Candidate> members = five({log_to(2, 90), log_to(2, 89), log_to(2, 88), log_to(2, 6), log_to(2, 5)});
+  members[0].log.committed = 88;
+  members[3].log.few_voters = members[4].log.few_voters = true;
+  for (int attempt = 0; attempt < 20; ++attempt) {
+    const std::vector<Order> orders = plan_recovery(members, attempt);
+    EXPECT_TRUE(std::ranges::count(orders, resume) == 3 && (orders[3] == stay || orders[4] == stay)) << attempt;
+  }
 }
 
 TEST(Recovery, OfFiveEveryQuorumWithTheLatestLogGetsItsTurn) {

@@ -8,6 +8,7 @@
 #include "ledger/audit.hpp"
 #include "ledger/harness.hpp"
 #include "ledger/system.hpp"
+#include "ledger/voters.hpp"
 #include "ledger/wal.hpp"
 
 namespace holdup::ledger::test {
@@ -457,6 +458,28 @@ TEST_F(Supervision, GrowsToFiveMembersAndShrinksAgain) {
   EXPECT_TRUE(cluster.comes_to_say(0, "not a member") && cluster.comes_to_say(1, "not a member"));
   cluster.kill({0, 1, 2});
   expect_nothing_lost({3, 4});
+}
+
+TEST_F(Supervision, ALogShowsWhetherTheLedgerHadGrown) {
+  const auto has_few_voters = [&] {
+    cluster.kill({0});
+    const bool few = read_log_end(cluster.directory(0) / "etcd").few_voters;
+    cluster.start_voting({0});
+    return few;
+  };
+  EXPECT_TRUE(has_few_voters());
+  cluster.start({3, 4});
+  cluster[1].change_members({}, {cluster.address(3), cluster.address(4)});
+  for (int i = 0; i < 2; ++i) cluster[0].put("key", "");
+  EXPECT_FALSE(has_few_voters());
+  std::vector<std::jthread> writers(8);
+  for (std::jthread& writer : writers) {
+    writer = std::jthread([&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) cluster[0].put("key", "");
+    });
+  }
+  EXPECT_TRUE(eventually([&] { return count_voters(cluster.directory(0) / "etcd", {}, UINT64_MAX) == kMostMembers; }))
+      << "by a snapshot alone";
 }
 
 class FiveMembers : public Supervision {
