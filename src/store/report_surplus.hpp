@@ -1,0 +1,15 @@
+// Which reports are past a peer's limits. No I/O.
+#pragma once
+
+#include "store/report_chunks.hpp"
+#include "store/report_store.hpp"
+
+namespace holdup::store::report_chunks {
+
+// A job whose last report is this far behind the newest is taken to have ended.
+inline constexpr WindowId kEndedAfterWindows = 600;
+
+// `bytes` is what all those jobs take.
+ReportStore::Surplus surplus_of(const Jobs& held, std::uint64_t bytes, ReportStore::Retention retention);
+
+}  // namespace holdup::store::report_chunks
