@@ -11,9 +11,6 @@ namespace {
 using Replies = cluster::Replies<cluster::ListSegments>;
 
 constexpr Nanos kFenceTimeout = 3 * kSecond;
-// A read error may pass, and what it hides may be the last copy. After so long, such holders are taken to have lost
-// their disks. But no more are than the span tolerates, unless an operator says so.
-constexpr WindowId kBlindPatienceWindows = 60;
 
 using FencedPart = wire::Span::Part;
 

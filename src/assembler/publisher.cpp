@@ -6,6 +6,7 @@
 
 #include "analysis/cost.hpp"
 #include "analysis/records.hpp"
+#include "assembler/fence.hpp"
 #include "assembler/grouping.hpp"
 #include "assembler/local_slices.hpp"
 #include "assembler/shed_window.hpp"
@@ -332,6 +333,11 @@ wire::Task<> Publisher::salvage() {
     const std::vector<cluster::SegmentKey> sealed = manifest_->slice(first_slice(window_) + i).keys;
     stock.keep_only(sealed);
     checksums[i] = stock.checksums();
+    const auto may_have_more = [&](const auto& listing) {
+      return listing.second.blind[i] && !context_.ledger().gave_up(listing.first, window_) &&
+             context_.open_window() <= window_ + kBlindPatienceWindows;
+    };
+    if (checksums[i].size() < sealed.size() && std::ranges::any_of(*listings, may_have_more)) co_return;
     for (const segment::Key& key : sealed) {
       if (!checksums[i].contains(key)) silent.insert(key.worker);
     }

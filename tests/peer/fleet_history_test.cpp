@@ -213,6 +213,24 @@ TEST_F(HistoryOfFewJobs, AJobThatHasAgedOutKeepsNoPeerUnreadyBesideADeadOne) {
   EXPECT_TRUE(within(20, [&] { return the_rest_are_ready(); }));
 }
 
+TEST_F(HistoryOfFewJobs, GivingUpOnePeerLosesNothingThatOthersCannotReadForAWhile) {
+  const WindowId window = await_report("job0") + 1;
+  while (!stage.ledger.contents().contains(cluster::keys::manifest("job0", window)))
+    stage.world.run_for(100 * kMicrosecond);
+  lose("e");
+  for (auto& [address, peer] : peers) {
+    std::ranges::copy_if(peer.disk.list(), std::back_inserter(peer.disk.unreadable_files),
+                         [](const std::string& name) { return !name.starts_with("reports"); });
+  }
+  restart_all();
+  stage.world.run_for(3 * kSecond);
+  give_up("e");
+  stage.world.run_for(10 * kSecond);
+  for (auto& [address, peer] : peers) peer.disk.unreadable_files.clear();
+  ASSERT_TRUE(within(40, [&] { return oracle.reports("job0").contains(window); }));
+  EXPECT_EQ(oracle.reports("job0").at(window).counted.size(), kSlicesPerWindow);
+}
+
 TEST_F(FleetHistory, ADigestWhoseBodyHasAgedOutStopsNothingBesideADeadPeer) {
   end_and_age_out("job0");
   lose(keepers("job0").front());

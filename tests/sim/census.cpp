@@ -39,10 +39,19 @@ void Census::follow_ledger() {
   for (const Machine* machine : cluster_.members()) {
     const auto record = contents.find(cluster::keys::retired_reports(machine->address));
     if (record == contents.end()) continue;
-    for (const auto& [job, floor] : unpack<store::ReportStore::Surplus>(*record->second.value)) {
+    for (const auto& [job, floor] : unpack<store::ReportStore::Surplus>(*record->second.value))
       disks_[machine].reports_retired[job] = std::max(disks_[machine].reports_retired[job], floor);
-      reports_retired_[job] = std::max(reports_retired_[job], floor);
+  }
+  for (const Job& job : cluster_.jobs) {
+    std::multiset<WindowId> floors;
+    for (const Machine* machine : cluster_.members()) {
+      if (!machine->draining && cluster_.oracle.serves(*machine, job.name))
+        floors.insert(disks_[machine].reports_retired[job.name]);
     }
+    for (auto& [machine, seen] : disks_)
+      retired_by_any_[job.name] = std::max(retired_by_any_[job.name], seen.reports_retired[job.name]);
+    if (floors.size() > 1)
+      reports_retired_[job.name] = std::max(reports_retired_[job.name], *std::next(floors.begin()));
   }
   const auto record = contents.find(cluster::keys::kRetention);
   if (record == contents.end() || std::exchange(revision_, record->second.revision) == record->second.revision) return;
@@ -197,13 +206,14 @@ void Census::check_servers(const std::vector<Machine*>& among) const {
 
 store::ReportStore::Surplus Census::excused_reports(const Machine& machine) const {
   store::ReportStore::Surplus excused = reports_retired_;
-  const WindowId too_old = window_at(cluster_.stage.world.now()) - machine.settings.reports.windows;
   for (auto& [job, floor] : excused) {
     for (const Machine* other : cluster_.members()) {
       const auto held = other->boot() == nullptr ? std::nullopt : other->boot()->reports.range(job);
-      if (held) floor = std::min(floor, std::max(held->first, too_old));
+      if (held) floor = std::min(floor, held->first);
     }
   }
+  const WindowId too_old = window_at(cluster_.stage.world.now()) - machine.settings.reports.windows;
+  for (const auto& [job, floor] : retired_by_any_) excused[job] = std::max(excused[job], std::min(floor, too_old));
   return excused;
 }
 

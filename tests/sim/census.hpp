@@ -18,8 +18,8 @@ class Census {
   void check_healthy() const;
   // The peers that stay have all of this one's segments that are not retired often enough, and its reports.
   void check_drained(const Machine& leaving, const std::vector<Machine*>& staying) const;
-  // The reports that it may lack, whatever its room: those that some peer has had retired, as far as they are past its
-  // own limit of age, or no other member has them to give.
+  // The reports that it may lack, whatever its room: those that no member has, once all keepers but one have had them
+  // retired; and those that are past its own limit of age, once any peer has.
   store::ReportStore::Surplus excused_reports(const Machine& machine) const;
   // The machine's disk has been replaced.
   void forget(const Machine& machine) { disks_[&machine] = {disks_[&machine].short_at}; }
@@ -55,7 +55,8 @@ class Census {
   cluster::Retention retention_;
   ledger::Revision revision_ = 0;  // of that record
   std::map<const Machine*, Seen> disks_;
-  store::ReportStore::Surplus reports_retired_;  // by any peer
+  store::ReportStore::Surplus reports_retired_;  // by all keepers but one, at some time
+  store::ReportStore::Surplus retired_by_any_;
   int ticks_ = 0;
 };
 

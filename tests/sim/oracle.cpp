@@ -103,9 +103,11 @@ void Oracle::observe_report(const store::Published& published) {
   if (stage_.narrated) stage_.tell("  {}", report.describe());
   require(report.seal.at + kClockError >= window_start(window + 1), published.job, window,
           "promise 3: a window was sealed before it had closed");
-  const auto was_given_up = [](const auto& entry) { return entry.second.given_up_through != 0; };
+  const auto was_given_up = [&](const auto& entry) {
+    return entry.second.given_up_through >= window - analysis::kHorizonWindows;
+  };
   require(!report.manifest.spec.given_up || std::ranges::any_of(peers_, was_given_up), published.job, window,
-          "promise 1: a window is given up, and no peer was");
+          "promise 1: a window is given up, and no peer was for it");
 }
 
 bool Oracle::has_closed(const Job& job) {
@@ -184,6 +186,25 @@ void Oracle::check_reports() const {
   for (const auto& [name, job] : jobs_) {
     check_invariants(name, job.history, job.reports, limits);
     check_replay(job);
+  }
+}
+
+void Oracle::check_given_up(const Machine& machine) const {
+  for (const auto& [name, job] : jobs_) {
+    for (const auto& [window, report] : job.reports) {
+      if (!report.manifest.spec.given_up || peers_.at(machine.address).given_up_through != 0) continue;
+      const StreamId stream = report.manifest.stream;
+      const wire::Span& span = spans_.lower_bound(window)->second;
+      for (const auto& [id, segment] : job.history.segments_of(window)) {
+        if (!segment.acknowledged || report.counted.contains(id)) continue;
+        const wire::Holders holders = span.holders(stream, id.first, span.shard_of(stream, id.second.worker));
+        const auto held = machine.boot()->segments.list(stream, id.first).headers;
+        require(std::ranges::count(holders, machine.address, &wire::Seat::peer) == 0 ||
+                    std::ranges::count(held, id.second, &segment::Header::key) == 0,
+                name, window, "promise 1: worker {}'s slice {} is given up, and {} has it", id.second.worker,
+                id.first % kSlicesPerWindow, machine.address);
+      }
+    }
   }
 }
 

@@ -38,6 +38,8 @@ class Oracle {
   bool check_archive(const Machine& machine, bool may_be_full = false, store::ReportStore::Surplus retired = {}) const;
   // The invariants of membership, and that every report replays to the same bytes.
   void check_reports() const;
+  // A report that says `given_up` still counts each acknowledged segment that this holder has, unless it was given up.
+  void check_given_up(const Machine& machine) const;
   // Where there is one launch, no peer restarts and no source is later than the grace: no events are refused, but those
   // that are too old to be taken, or of a process that began while other processes ran all the workers, or that was
   // dismissed.

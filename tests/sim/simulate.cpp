@@ -98,6 +98,7 @@ class Run {
                                  [&](const Machine* machine) { return oracle_.check_archive(*machine); });
     });
     oracle_.check_reports();
+    for (const Machine* machine : cluster_.members()) oracle_.check_given_up(*machine);
     early_reader_.check();
     if (lives_only_) oracle_.check_grace();
     return stage_.random.next();

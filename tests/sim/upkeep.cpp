@@ -76,8 +76,11 @@ class Upkeep {
       job.begin_run();
     }
     pass(random_.between(15, 60) * kSecond);
-    return take_some_of({&Upkeep::restart_in_turn, &Upkeep::replace_at_a_new_address, &Upkeep::give_up_keepers,
-                         &Upkeep::rest_a_job, &Upkeep::replace_disk, &Upkeep::drain});
+    const std::uint64_t fingerprint =
+        take_some_of({&Upkeep::restart_in_turn, &Upkeep::replace_at_a_new_address, &Upkeep::give_up_keepers,
+                      &Upkeep::rest_a_job, &Upkeep::replace_disk, &Upkeep::drain});
+    if (usual.reports.windows != kFewReportWindows && random_.one_in(2)) restore(back_up_in_turn());
+    return fingerprint ^ random_.next();
   }
 
  private:
@@ -103,7 +106,7 @@ class Upkeep {
     for (const Nanos end = stage_.world.now() + duration; stage_.world.now() < end;) {
       if (stage_.world.now() < slow_until_) slowed_->boot()->loop.hang_disk_for(kSlowDisk);
       stage_.world.run_for(kUpkeepTick);
-      census_.observe();
+      if (!is_restored_) census_.observe();
     }
   }
 
@@ -278,6 +281,54 @@ class Upkeep {
     await_healthy();
     pass(2 * cluster::kGrace);  // past the windows that were given up
     for (Job& each : cluster_.jobs) each.begin_run();
+  }
+
+  struct Backups {
+    std::map<Machine*, Disk::Image> disks;
+    LedgerServer ledger;  // as of one of those
+  };
+
+  Backups back_up_in_turn() {
+    Backups backups;
+    for (Job& job : cluster_.jobs) job.begin_run();
+    const Machine* last_member = &any_machine();
+    for (Machine* machine : cluster_.members()) {
+      pass(random_.between(0, 3000) * kMillisecond);
+      machine->kill();
+      backups.disks[machine] = machine->disk.image();
+      if (machine == last_member) backups.ledger = stage_.ledger;
+      machine->start();
+      await_healthy();
+    }
+    return backups;
+  }
+
+  // It ends the run, as neither the oracle nor the census can follow the ledger back.
+  void restore(Backups backups) {
+    for (Job& job : cluster_.jobs) std::ranges::fill(job.processes, nullptr);
+    for (Machine* machine : cluster_.members()) machine->kill();
+    stage_.world.run_for(random_.between(10, 20) * kSecond);
+    stage_.tell("all peers are restored");
+    backups.ledger.observer = nullptr;
+    stage_.ledger = backups.ledger;
+    is_restored_ = true;
+    std::map<std::string, WindowId> latest;
+    for (Machine* machine : cluster_.members()) {
+      machine->disk.restore(backups.disks.at(machine));
+      machine->start();
+      for (const auto& held : machine->boot()->reports.jobs()) latest[held.job] = std::max(latest[held.job], held.last);
+    }
+    await("Healthy", [&] { return cluster_.healthy(); });
+    for (const auto& [job, last] : latest) {
+      for (const Machine* machine : cluster_.members()) {
+        if (!machine->status()->serves(job)) continue;
+        for (const auto& [window, report] : cluster_.oracle.reports(job)) {
+          require(window > last ||
+                      pack(machine->boot()->reports.read(job, window, 1)) == pack(std::vector{report.published}),
+                  job, window, "promise 2: {} lacks a report that a backup had", machine->address);
+        }
+      }
+    }
   }
 
   void end_jobs(std::size_t count) {
@@ -513,6 +564,7 @@ class Upkeep {
   const std::uint64_t tight_bytes_ = cluster_.settings.segment_bytes * 5 / 4;
   const Nanos disk_delay_ = random_.between(1, 5) * kMillisecond;
   const bool idle_ = random_.one_in(4);  // all jobs end before the changes
+  bool is_restored_ = false;
   Machine* slowed_ = nullptr;
   Nanos slow_until_ = 0;
   Census census_{cluster_};
