@@ -72,10 +72,13 @@ wire::Task<> Mender::keep_mending() {
       if (retrying && context_.roll.own_health().current && !salvaged_.contains(file)) co_await salvage(file);
     }
     const std::vector<Damage> all = store_.damage();
-    context_.hides_reports = !all.empty();
+    const auto is_elsewhere = [&](const Damage& damage) { return elsewhere_.contains({damage.job, damage.first}); };
+    context_.hides_reports = !std::ranges::all_of(all, is_elsewhere);
     for (const Damage& damage : all) {
       if (damage.abandoned && !retrying) continue;
       const Outcome outcome = co_await mend(damage);
+      elsewhere_.erase({damage.job, damage.first});
+      if (outcome == Outcome::only_elsewhere) elsewhere_.emplace(damage.job, damage.first);
       if (outcome == Outcome::mended && damage.abandoned) ++context_.roll.own_health().refiled;
       const Nanos patience = outcome == Outcome::nobody_has_them ? kSetAsideAfter : kAbandonAfter;
       if (outcome == Outcome::mended || damage.abandoned || now < sound_at + patience) continue;
@@ -118,6 +121,7 @@ wire::Task<Mender::Outcome> Mender::mend(Damage damage) {
   const bool passed = co_await on_disk(context_.loop, reexamine);
   if (passed) co_return Outcome::mended;
   Outcome outcome = context_.mirror.loaded() ? Outcome::nobody_has_them : Outcome::failed;
+  bool is_elsewhere = false;
   for (const wire::Address& peer : cluster::keepers(context_)) {
     if (peer == context_.self.peer) continue;
     std::optional<std::vector<store::Published>> reports;
@@ -131,8 +135,11 @@ wire::Task<Mender::Outcome> Mender::mend(Damage damage) {
     };
     const bool restored = co_await on_disk(context_.loop, restore);
     if (restored) co_return Outcome::mended;
+    const cluster::LedgerState& ledger = context_.ledger();
+    is_elsewhere |=
+        ledger.peers.contains(peer) && ledger.peers.at(peer)->is_to_stay() && ledger.keeping->serves(peer, damage.job);
   }
-  co_return outcome;
+  co_return is_elsewhere ? Outcome::only_elsewhere : outcome;
 }
 
 wire::Task<std::optional<std::vector<store::Published>>> Mender::fetch(wire::Address peer, Damage damage) {

@@ -13,7 +13,7 @@ class Mender {
 
  private:
   using Damage = store::ReportStore::Damage;
-  enum class Outcome { mended, nobody_has_them, failed };
+  enum class Outcome { mended, only_elsewhere, nobody_has_them, failed };
 
   wire::Task<> keep_mending();
   wire::Task<Outcome> mend(Damage damage);
@@ -27,6 +27,8 @@ class Mender {
   cluster::Context& context_;
   store::ReportStore& store_;
   std::set<std::string> salvaged_;
+  // The damage, by job and first window, whose reports a keeper that stays has given, though this disk took no copy.
+  std::set<std::pair<std::string, WindowId>> elsewhere_;
   wire::Scope scope_;
 };
 

@@ -137,6 +137,15 @@ TEST_F(UnsoundDisks, APeerThatCannotReadIsDrainedIfOthersHaveAllOfIt) {
   EXPECT_EQ(fewest_copies("job", 0, published(), {"a", "b", "c"}), 2);
 }
 
+TEST_F(UnsoundDisks, OneThatHasFailedIsDrainedIfOthersHaveItsReports) {
+  run_on({{"a", 200}, {"b", 200}, {"c", 200}, {"d", 200}});
+  fail_disk_of("d");
+  EXPECT_THROW(peers.at("d").reports.read("job", 0, 1), Error);
+  world.run_for(3 * kSecond);
+  drain("d");
+  EXPECT_TRUE(run_until([&] { return drained("d"); }, 30 * kSecond));
+}
+
 TEST_F(UnsoundDisks, ReportsThatWereSetAsideAreTakenBackIfNoOtherPeerHasThem) {
   retention.bytes = 16 * kKiB;
   start("c");
