@@ -102,5 +102,30 @@ TEST(Shed, AWorkerThatEndsInWhatWasShedKeepsItsRowAndItsName) {
   }
 }
 
+// Steps take 2 s, in two runs, and a minute of windows is shed.
+std::vector<Json> with_long_steps(const std::function<int(WorkerId, Nanos now)>& percent) {
+  const auto work = [&](WorkerId id, Nanos now) {
+    return std::vector<jobs::Piece>{{"forward", ms(7) * percent(id, now), 100},
+                                    {"backward", ms(13) * percent(id, now), 100},
+                                    {"update", ms(30), 100}};
+  };
+  const std::vector<SealedWindow> whole = jobs::Ranks{work}.write(110).cut(110);
+  std::vector<SealedWindow> windows = shed_from(16, 7, whole);
+  std::copy(whole.begin() + 80, whole.end(), windows.begin() + 80);
+  return reports(windows);
+}
+
+TEST(Shed, StepsThatAreNeverSeenWholeDoNotGetShorter) {
+  const auto from_then = [](auto is_slow, int percent) {
+    return with_long_steps([=](WorkerId id, Nanos now) { return is_slow(id) && now > ms(28'000) ? percent : 100; });
+  };
+  const auto all = [](WorkerId) { return true; };
+  const std::vector<Json> healthy = from_then(all, 100);
+  EXPECT_THAT(jobs::answers(healthy, 4), ElementsAre("fine none", "unknown unknown"));
+  EXPECT_THAT(jobs::answers(from_then(all, 150), 95), testing::Each(testing::StartsWith("slower slow_operator")));
+  EXPECT_THAT(jobs::answers(from_then([](WorkerId id) { return id == 2; }, 200), 90),
+              ElementsAre("slower slow_worker 2"));
+}
+
 }  // namespace
 }  // namespace holdup::analysis

@@ -41,6 +41,9 @@ bool driver_withholds(const Case& now) {
   });
 }
 
+// Where a step does not fit in what was kept of a window, its long runs and waits are never seen whole.
+bool shows_habits(const Observation& seen, const Past& past) { return !past.stopped && seen.covers(past.usual_step); }
+
 Nanos usual_step_of(const Case& now) {
   return now.before.harmed && now.before.usual_step > 0 ? std::min(now.before.usual_step, now.step) : now.step;
 }
@@ -51,7 +54,7 @@ Case::Case(const Observation& observation, const Past& past)
     : seen(observation),
       before(past),
       fillers(find_fillers(seen, past.members, past.fillers)),
-      members(update_habits(seen, fillers, !past.stopped, past.harmed ? past.usual_step : 0,
+      members(update_habits(seen, fillers, shows_habits(seen, past), past.harmed ? past.usual_step : 0,
                             update_members(seen, past.members))),
       arrears(carry_arrears(seen, past.arrears)),
       path(choose_path(seen, members)),

@@ -101,6 +101,7 @@ std::vector<Member> update_habits(const Observation& seen, const std::set<std::s
     const WorkerFacts& worker = seen.workers[id];
     Member& member = members[id];
     const bool whole = member.is_whole();
+    const Habits before = static_cast<const Habits&>(member);
     // Its messages may have gone to those whose receives are lacking.
     const bool unheard = member.heard.known && lacking.contains(member.crew);
     member.heard.add(worker, {&WorkerSummary::heard, unheard ? &WorkerSummary::sent : &WorkerSummary::heard}, learn,
@@ -110,8 +111,10 @@ std::vector<Member> update_habits(const Observation& seen, const std::set<std::s
     member.entries.add(worker, {&WorkerSummary::entries}, learn, whole);
     if (!whole) member.outputs.gap = member.input.gap = member.entries.gap = 0;
     // What is rare may have happened in the slices that were shed.
-    for (Rhythm* rhythm : {&member.heard, &member.outputs, &member.input, &member.entries}) {
-      if (worker.shed && whole && !seen.covers(kSeldom * rhythm->usual())) rhythm->gap = 0;
+    for (const auto field : {&Habits::heard, &Habits::outputs, &Habits::input, &Habits::entries}) {
+      Rhythm& rhythm = member.*field;
+      if (!seen.covers((before.*field).usual())) rhythm.usual_ms = std::max(rhythm.usual_ms, (before.*field).usual_ms);
+      if (worker.shed && whole && !seen.covers(kSeldom * rhythm.usual())) rhythm.gap = 0;
     }
     if (learn && worker.total(&WorkerSummary::idle) >= kWindowLength / 50) {
       member.source |= 2 * worker.total(&WorkerSummary::sent) > worker.total(&WorkerSummary::received);
