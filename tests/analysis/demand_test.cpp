@@ -104,5 +104,17 @@ TEST(Demand, APauseDoesNotMakeAHarmedPaceTheUsual) {
   }
 }
 
+// The driver has most of the work in the second program, once that has warmed up.
+TEST(Demand, AProgramThatReturnsIsNotHeldToThePaceOfTheOneBetween) {
+  const Tasks slow{.workers = 2, .partitions = 2, .usual = ms(500), .planning = ms(100), .rows = 2};
+  const auto warming = [](int, WorkerId, Nanos now) { return Task{.cost = now < ms(18'000) ? 400 : 100}; };
+  const Tasks quick{
+      .task = warming, .workers = 2, .partitions = 4, .usual = ms(15), .op = "sum", .planning = ms(100), .rows = 1000};
+  for (const int between : {4, 6, 12}) {
+    const std::vector<Json> all = on_demand({{0, 15, slow}, {16, 16 + between, quick}, {17 + between, 60, slow}}, 60);
+    EXPECT_THAT(answers(all, 34), kWell) << between;
+  }
+}
+
 }  // namespace
 }  // namespace holdup::analysis

@@ -26,6 +26,8 @@ struct Tasks {
   Counts counts = Counts::first;  // when a task's records are told
   bool labels = false;            // whether its partition is
   std::string op = "join";
+  Nanos planning = 1;      // the driver's, before each round
+  std::uint64_t rows = 0;  // that each round tells
 
   Script write(int windows) const {
     Script script(workers + 1);
@@ -51,7 +53,7 @@ struct Tasks {
     const auto deal = [&](WorkerId id) {
       if (next < partitions && is_there(id, now)) results.emplace(write_task(script, id, next++, round, now), id);
     };
-    script.run(0, now++, "plan");
+    script.run(0, std::exchange(now, now + planning), "plan");
     std::ranges::for_each(order, deal);
     while (!results.empty()) {
       const auto [sent, id] = results.top();
@@ -61,7 +63,7 @@ struct Tasks {
       script.message(id, sent, 0, now);
       deal(id);
     }
-    script.add(0, ++now, Kind::output);
+    script.output(0, ++now, rows);
     return now + 1;
   }
 

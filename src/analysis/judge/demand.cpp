@@ -29,11 +29,17 @@ bool has_run_lately(const Case& now, const Stage& stage) {
   return stage.lessons > 0 && stage.unseen < kLearning * windows_in(now.before.usual_step);
 }
 
+// The dispatcher's own operators run in every program.
+bool only_dispatches(const Case& now, const Stage& stage) {
+  return stage.instances.size() == 1 && now.seen.workers[stage.instances.begin()->first].vitals.backlog;
+}
+
 // Most of the work is in operators that have not run lately, and most of what did run has ceased. A fault changes how
 // long the operators take, but not which of them run.
 bool has_other_work(const Case& now, const Past& next) {
   Nanos fresh = 0, all = 0, ceased = 0, usual = 0;
   for (const auto& [op, stage] : next.stages) {
+    if (stage.unseen == 0 && only_dispatches(now, stage)) continue;
     const auto before = now.before.stages.find(op);
     const bool is_known = before != now.before.stages.end() && has_run_lately(now, before->second);
     Nanos busy = 0;
@@ -44,6 +50,22 @@ bool has_other_work(const Case& now, const Past& next) {
     ceased += is_known && stage.unseen > 0 ? before->second.usual_busy : 0;
   }
   return now.has_past() && 2 * fresh > all && 2 * ceased > usual;
+}
+
+// A stage that was kept from earlier work has come back at its usual cost. It was no part of a longer step, since the
+// work on which the job's pace was learnt has not come again.
+bool has_earlier_work(const Case& now, const Past& next) {
+  Nanos returned = 0, all = 0;
+  bool has_lapsed = false;
+  for (const auto& [op, stage] : next.stages) {
+    const bool is_earlier = stage.lessons > now.before.lessons + 1;
+    has_lapsed |= !is_earlier && 2 * stage.lessons > now.before.lessons && stage.unseen >= kLearning * now.span;
+    if (stage.unseen > 0 || only_dispatches(now, stage)) continue;
+    const Like like(stage);
+    all += like.busy;
+    returned += is_earlier && like.cost.typical <= times(stage.usual_cost, kNotable) ? like.busy : 0;
+  }
+  return has_lapsed && 2 * returned > all;
 }
 
 // What a machine is seen to suffer does not depend on the work.
@@ -151,7 +173,7 @@ void allow_for_demand(const Case& now, Verdict& verdict) {
     verdict.next.arrears = now.arrears;
   } else if (rests_long) {
     verdict = {.health = Verdict::Health::fine, .next = begin_again(now)};
-  } else if (has_other_work(now, verdict.next)) {
+  } else if (has_other_work(now, verdict.next) || has_earlier_work(now, verdict.next)) {
     Past next = begin_again(now);
     keep_recent_stages(now, verdict.next, next);
     verdict = with_slow_machines(now, std::move(verdict), std::move(next));
