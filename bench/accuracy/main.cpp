@@ -116,6 +116,7 @@ void add_grammars(CLI::App& app, grammar::Grammar& chosen, CLI::Option* jobs) {
       {rescale, "--rescale", "Draw jobs that gain or lose workers"},
       {lasting, "--lasting", "Let each fault last for minutes"},
       {lookalikes, "--lookalikes", "Let the work or the fault look like a slow machine"},
+      {interludes, "--interludes", "Interrupt each job's work, its input or its events for some seconds"},
       {mixed, "--mixed", "Draw each job from one of all the grammars"}};
   std::vector<CLI::Option*> added;
   for (const auto& [grammar, flag, help] : kFlags) {

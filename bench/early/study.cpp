@@ -5,7 +5,9 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
+#include "accuracy/contradictions.hpp"
 #include "analysis/report/early_answer.hpp"
+#include "base/error.hpp"
 
 namespace holdup::early_accuracy {
 namespace {
@@ -143,6 +145,8 @@ class Study {
       if (final.kind == "silent_worker") tally.silent_kept.count(meet(named, final.all_named));
     }
     if (text.empty()) return;
+    if (const std::string contradiction = accuracy::Proofreader().read(answer); !contradiction.empty())
+      throw Error(fmt::format("the early answer for window {} contradicts itself: {}", at, contradiction));
 
     tally.cleared += answer["verdict"]["kind"] == "none" ? 1 : 0;
     Machines reported;

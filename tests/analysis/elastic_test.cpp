@@ -1,5 +1,6 @@
 // Verdicts on jobs whose workers come and go.
 #include "analysis/elastic.hpp"
+#include "analysis/job_matchers.hpp"
 
 #include <gmock/gmock.h>
 
@@ -273,6 +274,14 @@ TEST(Elastic, EndlessChurnIsNoFaultAndLeavesNothingBehind) {
   EXPECT_THAT(answers(all, 0), ElementsAre("fine none"));
   EXPECT_LE(all.back()["workers"].size(), 9);
   EXPECT_LT(all.back()["state"].dump().size(), all[38]["state"].dump().size() * 11 / 10);
+}
+
+// Every 6 s a worker dies, and another takes its place.
+TEST(Elastic, WorkersThatKeepDyingAreRestarting) {
+  Pool pool{with(7, 1, {.until = ms(8350), .lost = true})};
+  for (Nanos from = ms(9000); from < ms(40'000); from += ms(6000))
+    pool.stays.push_back({.from = from, .until = from + ms(5350), .lost = true});
+  EXPECT_OPEN_BUG(343, answers(reports(pool.cut(36)), 30), Contains(HasSubstr("restarting")));
 }
 
 }  // namespace

@@ -150,5 +150,34 @@ TEST(OpenBug, AJobsFirstCheckpointIsAStop) {
                   Not(Contains(StartsWith("stopped"))));
 }
 
+// Rank 3 ends cleanly, and its next life begins 1.5 s later, while the others wait for it.
+TEST(Lapses, ARankThatKeepsLeavingAndReturningIsRestartingFromItsThirdReturn) {
+  Script script(4);
+  std::size_t life = 3;
+  Nanos leaves = ms(15'000);
+  std::uint64_t seq = 0;
+  for (Nanos now = 0; now < ms(60'000); now += ms(50), ++seq) {
+    for (WorkerId id = 0; id < 3; ++id) {
+      script.run(id, now, "compute", 100);
+      script.add(id, now + ms(48), Kind::wait_group, 1, seq);
+    }
+    script.add(0, now, Kind::output);
+    if (now >= leaves) {
+      script.add(std::exchange(life, script.add_incarnation(3)), now, Kind::end);
+      now += ms(1500);
+      leaves += ms(3000);
+    }
+    script.run(life, now, "compute", 100);
+    script.add(life, now + ms(49), Kind::wait_group, 1, seq);
+  }
+  EXPECT_THAT(answers(reports(script, 60), 23), testing::Each(testing::EndsWith(" restarting")));
+}
+
+// All ranks stand in their usual operator for 5 s, every 30 s.
+TEST(Lapses, AnOutageThatRepeatsIsNoHabit) {
+  const auto cost = [](WorkerId, Nanos now) { return now > ms(1000) && now % ms(30'000) < ms(60) ? ms(5000) : ms(40); };
+  EXPECT_OPEN_BUG(348, answers(computing(cost).play(95), 92, 94), Not(Contains(StartsWith("fine"))));
+}
+
 }  // namespace
 }  // namespace holdup::analysis

@@ -185,5 +185,17 @@ TEST(WrongKind, MachinesThatWereAlwaysSlowStayStandingAsTheyTakeTurns) {
   EXPECT_THAT(answers(computing(cost).play(30), 4), Each(testing::MatchesRegex("fine slow_worker [23] standing")));
 }
 
+// Now and then a round has one task, which takes as long as a whole round of the others.
+TEST(WrongKind, ARoundOfOneTaskAccusesNobody) {
+  const Tasks many{.usual = ms(200), .counts = Tasks::Counts::last, .labels = true};
+  Tasks one = many;
+  one.partitions = 1;
+  one.task = [](int, WorkerId, Nanos) { return Task{.size = 1500}; };
+  Script script = many.write(0);
+  Nanos now = 0;
+  for (int round = 0; now < ms(30'000); ++round) now = (round == 40 ? one : many).write_round(script, round, now);
+  EXPECT_OPEN_BUG(338, answers(reports(script, 30), 0), Each(Not(testing::ContainsRegex("skew|slow_worker"))));
+}
+
 }  // namespace
 }  // namespace holdup::analysis

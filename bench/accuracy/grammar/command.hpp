@@ -9,7 +9,18 @@
 namespace holdup::accuracy::grammar {
 
 // `mixed` gives each seed one of the others.
-enum class Grammar : std::uint8_t { plain, wider, everyday, crowd, tasks, rescale, lasting, lookalikes, mixed };
+enum class Grammar : std::uint8_t {
+  plain,
+  wider,
+  everyday,
+  crowd,
+  tasks,
+  rescale,
+  lasting,
+  lookalikes,
+  interludes,
+  mixed
+};
 
 struct Bounds {
   double right = 0;                 // percent of owed windows, at least

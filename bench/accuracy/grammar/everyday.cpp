@@ -125,15 +125,23 @@ void lose_telemetry(Exam& exam, Random& random) {
   const std::optional<WorkerId> id = bystander_of(exam, random);
   if (id && (exam.kind == nullptr || exam.kind->course <= Course::begins) && random.chance(0.5))
     return distort_at(exam, "telemetry-stops", *id, milliseconds(random.between(3000, 20'000)), random);
-  const Nanos from = 6 * kSecond, until = from + milliseconds(random.between(5000, 14'000));
+  lose_all_events(exam, 6 * kSecond, 6 * kSecond + milliseconds(random.between(5000, 14'000)));
+}
+
+}  // namespace
+
+void lose_all_events(Exam& exam, Nanos from, Nanos until) {
   std::erase_if(exam.trial.recorded, [&](const Event& event) {
     return event.time >= from && event.time < until && event.kind != Kind::end;
   });
   for (WorkerId worker = 0; worker < exam.plan.job.layout.workers(); ++worker)
     exam.trial.recorded.push_back({from, worker, Kind::lost, 0, 0, 1});
+  std::ranges::stable_sort(exam.trial.recorded, {}, &Event::time);
+  // Nothing is owed meanwhile, nor until a fault would have had time to show again.
+  const WindowId end = window_at(until) + std::max<WindowId>(5, windows_for(exam.plan, 4));
+  for (WindowId window = window_at(from); window < std::min(end, std::ssize(exam.due)); ++window)
+    exam.due[window].owed = false;
 }
-
-}  // namespace
 
 void add_everyday_ways(Plan& plan, Random& random) {
   const Layout& layout = plan.job.layout;
@@ -186,6 +194,7 @@ bool tests_element(const Plan& plan, const TroubleKind& kind, const Trouble& tro
       return slows && !on_network;
     case Element::rescale:
       return slows && !on_network && (trouble.culprits & plan.singled_out).none();
+    case Element::blind_spell:  // a worker that has stopped would never record again
     case Element::lasting:
       return slows;
     case Element::lost_telemetry:

@@ -12,5 +12,7 @@ void add_everyday_ways(Plan& plan, Random& random);
 bool tests_element(const Plan& plan, const TroubleKind& kind, const Trouble& trouble);
 // Changes the recorded trace. What it adds before time 0 is analysed, but not graded.
 void add_everyday_events(Exam& exam, Random& random);
+// Every worker drops its events between these times, and says so.
+void lose_all_events(Exam& exam, Nanos from, Nanos until);
 
 }  // namespace holdup::accuracy::grammar

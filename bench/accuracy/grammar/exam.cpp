@@ -208,6 +208,8 @@ Element draw_element(Grammar grammar, std::uint64_t seed, Random& random) {
   constexpr auto kApart = static_cast<std::size_t>(Element::one_message);
   constexpr auto kEnd = static_cast<std::size_t>(Element::crowd);
   if (grammar == Grammar::plain) return Element::none;
+  if (grammar == Grammar::interludes)
+    return random.one_of(std::array{Element::long_checkpoints, Element::batches, Element::blind_spell});
   if (grammar >= Grammar::crowd)
     return static_cast<Element>(kEnd + static_cast<std::size_t>(grammar) - static_cast<std::size_t>(Grammar::crowd));
   if (grammar == Grammar::wider) return static_cast<Element>(1 + random.below(kEveryday - 1));
@@ -219,7 +221,7 @@ Element draw_element(Grammar grammar, std::uint64_t seed, Random& random) {
 double lead_of(Element element) {
   constexpr Element kSlow[] = {Element::cold_worker, Element::idle_stage,     Element::rare_outputs,
                                Element::timers,      Element::lost_telemetry, Element::thin_partition};
-  if (element == Element::past_outage) return 35;
+  if (element == Element::past_outage || element == Element::long_checkpoints || element == Element::batches) return 35;
   if (element == Element::rescale) return 5;
   return element == Element::ten_minutes ? 200 : std::ranges::count(kSlow, element) > 0 ? 20 : 0;
 }
@@ -246,6 +248,7 @@ std::optional<Exam> set_exam(std::uint64_t seed, Grammar grammar, const Wanted& 
   add_everyday_ways(plan, random);
   const double longer = element == Element::creeping || element == Element::flapping ? 2.5
                         : element == Element::ten_minutes                            ? 33
+                        : element >= Element::long_checkpoints                       ? 4
                         : element == Element::lasting                                ? 18
                                                                                      : 1;
   const Nanos onset = span_of(plan, lead_of(element) + random.between(7, 13), 8) + random.below(kWindowLength);
@@ -289,6 +292,9 @@ std::optional<Exam> set_exam(std::uint64_t seed, Grammar grammar, const Wanted& 
     add_everyday_events(exam, random);
   } else if (element == Element::rescale) {
     record_rescales(exam.trial.recorded, plan.job.quirks, exam.trouble.faults);
+  } else if (element == Element::blind_spell) {
+    const Nanos from = onset + milliseconds(random.between(-3000, 12'000));
+    lose_all_events(exam, from, from + milliseconds(random.between(4000, 14'000)));
   } else if (random.chance(kDistortedChance)) {
     distort(exam, random);
   }

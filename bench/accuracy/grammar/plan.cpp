@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "../print.hpp"
+
 #include "rescale.hpp"
 
 namespace holdup::accuracy::grammar {
@@ -153,6 +155,14 @@ void ramp_input(Plan& plan, Nanos length, Random& random) {
   plan.words.push_back(fmt::format("input {} {:.1f}-fold", rises ? "rises" : "falls", high / low));
 }
 
+void batch_input(Plan& plan, Nanos length, Random& random) {
+  const Nanos on = milliseconds(random.between(3000, 7000)), off = milliseconds(random.between(1500, 4000));
+  for (Nanos from = on; from < length; from += on + off)
+    plan.job.quirks.push_back({Effect::input, plan.sources(), {}, Op::none, 0.05, from, from + off});
+  plan.words.push_back(
+      fmt::format("input comes for {:.1f} s, and then only trickles for {:.1f} s", seconds(on), seconds(off)));
+}
+
 void vary_input(Plan& plan, Nanos length, Random& random) {
   const WorkerSet sources = plan.sources();
   if (sources.none()) return;
@@ -180,8 +190,10 @@ void draw_structure(Plan& plan, Random& random) {
     case Element::far_halves:
     case Element::one_message:
     case Element::lookalike:
+    case Element::long_checkpoints:
       return draw_rounds(plan, random);
     case Element::timers:
+    case Element::batches:
     case Element::thin_partition:
       return draw_flow(plan, random);
     case Element::hedging:
@@ -199,6 +211,8 @@ void draw_structure(Plan& plan, Random& random) {
 // A ramp needs input, and each spell of a fault that flaps must hold several steps.
 bool has_room(const Plan& plan) {
   if (plan.element == Element::ramp) return plan.sources().any();
+  if (plan.element == Element::batches) return plan.paced && plan.sources().any();
+  if (plan.element == Element::long_checkpoints) return !plan.paced && plan.job.step <= 300 * kMillisecond;
   if (plan.element == Element::phases) return !plan.outputs;
   if (plan.element == Element::timers) return plan.paced;
   if (plan.element == Element::one_message) return plan.collectives;
@@ -246,6 +260,7 @@ void make_untidy(Plan& plan, Nanos length, Random& random) {
   if (plan.managed) add_collections(plan, random);
   if (plan.element == Element::warm_up) add_warm_up(plan, random);
   if (plan.element == Element::ramp) return ramp_input(plan, length, random);
+  if (plan.element == Element::batches) return batch_input(plan, length, random);
   if (random.chance(0.6)) vary_input(plan, length, random);
 }
 

@@ -50,9 +50,12 @@ enum class Element : std::uint8_t {
   tasks,
   rescale,
   lasting,
-  lookalike
+  lookalike,
+  long_checkpoints,  // from here on, they are of the grammar of interludes
+  batches,
+  blind_spell
 };
-inline constexpr std::array<std::string_view, 29> kElementNames = {"",
+inline constexpr std::array<std::string_view, 32> kElementNames = {"",
                                                                    "pipeline",
                                                                    "stealing",
                                                                    "feedback",
@@ -80,7 +83,10 @@ inline constexpr std::array<std::string_view, 29> kElementNames = {"",
                                                                    "tasks",
                                                                    "rescale",
                                                                    "lasting",
-                                                                   "lookalike"};
+                                                                   "lookalike",
+                                                                   "long-checkpoints",
+                                                                   "batches",
+                                                                   "blind-spell"};
 constexpr bool is_fault(Element element) { return element >= Element::creeping && element <= Element::two_faults; }
 inline std::string element_name(Element element) {
   return std::string(kElementNames[static_cast<std::size_t>(element)]);

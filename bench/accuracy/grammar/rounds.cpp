@@ -221,9 +221,10 @@ void draw_chores(Plan& plan, Rounds& job, double step, Random& random) {
     job.duty = step * random.scale(0.01, 0.15);
     plan.words.push_back(fmt::format("rank 0 also audits for {:.1f} ms", job.duty / kMillisecond));
   }
-  if (random.chance(0.35)) {
-    job.checkpoint_steps = std::max(5, static_cast<int>(random.between(3, 9) * kSecond / step));
-    job.checkpoint_cost = std::max(0.4 * step, 350.0 * kMillisecond) * random.scale(0.15, 1);
+  if (const bool is_long = plan.element == Element::long_checkpoints; is_long || random.chance(0.35)) {
+    job.checkpoint_steps = std::max(5, static_cast<int>((random.between(3, 9) + (is_long ? 5 : 0)) * kSecond / step));
+    job.checkpoint_cost =
+        is_long ? random.scale(1, 4) * kSecond : std::max(0.4 * step, 350.0 * kMillisecond) * random.scale(0.15, 1);
     job.first_checkpoints = random.chance(0.5);
     plan.words.push_back(fmt::format("{} for {:.0f} ms every {} steps",
                                      job.first_checkpoints ? "rank 0 checkpoints" : "all checkpoint",

@@ -43,6 +43,8 @@ bool follow_recess(const Case& now, Verdict& verdict) {
   const Finding* finding = verdict.findings.empty() ? nullptr : &verdict.findings.front();
   const bool stands = finding != nullptr && is_standing(*finding) && !finding->certain;
   if (finding == nullptr || stands) {
+    // A first stop that went out of sight is not known to pass by itself.
+    if (recess.length == 0 && recess.so_far > 0 && now.mostly_missing()) recess = {};
     const int longest = recess.halts && !recess.ops.empty()
                             ? std::clamp<int>(recess.first, kMemory, kLongestPhase / kWindowLength)
                             : kMemory;
