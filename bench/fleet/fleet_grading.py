@@ -11,12 +11,18 @@ STARTING_WINDOWS = 7
 MOST_FAILURES_TOLD = 5
 
 
+def count_lost(stored: dict[int, int], load: Json) -> int:
+    """The acknowledged events that are not in their window's report. `stored` has each report's count."""
+    return sum(max(events - stored.get(window, 0), 0) for window, events in load["acknowledged"])
+
+
 def check_job(seen: list[Seen], load: Json) -> list[str]:
     """`load` is what the job's source said at its end."""
     recorded = {window: events for window, events in load["recorded"] if events}
+    acknowledged = {window: events for window, events in load["acknowledged"] if events}
     windows = [one.report["window"] for one in seen]
     checks = {
-        f"not every event was acknowledged: {load['problem']}": load["acknowledged"] == sum(recorded.values()),
+        f"not every event was acknowledged: {load['problem']}": acknowledged == recorded,
         "its reports are out of order": [one.report["previous"] for one in seen] == [0, *windows][:-1],
         "its reports do not hold exactly the events recorded": recorded
         == {one.report["window"]: one.report["events"] for one in seen if one.report["events"]},
@@ -25,7 +31,13 @@ def check_job(seen: list[Seen], load: Json) -> list[str]:
     return [failure for failure, passed in checks.items() if not passed]
 
 
-def grade_fleet(shapes: list[Shape], answers: dict[str, list[Seen]], loads: dict[str, Json], steady: range) -> Json:
+def grade_fleet(
+    shapes: list[Shape],
+    answers: dict[str, list[Seen]],
+    stored: dict[str, dict[int, int]],
+    loads: dict[str, Json],
+    steady: range,
+) -> Json:
     failures: list[str] = []
     verdicts: Counter[str] = Counter()
     delays: list[float] = []
@@ -50,12 +62,16 @@ def grade_fleet(shapes: list[Shape], answers: dict[str, list[Seen]], loads: dict
         failures += [f"{job}: {failure}" for failure in own]
     if max(delays + other_delays, default=0) > PROMISED_DELAY_S:
         failures.insert(0, f"a report took more than {PROMISED_DELAY_S} s")
+    lost = {job: events for job, load in loads.items() if (events := count_lost(stored[job], load))}
+    failures[:0] = [f"{job}: {events} acknowledged events are in no report" for job, events in lost.items()]
     untold = len(failures) - MOST_FAILURES_TOLD
     return {
         "jobs": len(loads),
         "load_worst_lag_s": max(load["worst_lag_ms"] for load in loads.values()) / 1000,
         "events_recorded": sum(events for load in loads.values() for _, events in load["recorded"]),
-        "events_reported": sum(one.report["events"] for job in loads for one in answers[job]),
+        "events_acknowledged": sum(events for load in loads.values() for _, events in load["acknowledged"]),
+        "events_reported": sum(sum(counts.values()) for counts in stored.values()),
+        "events_lost": sum(lost.values()),
         "verdicts": {result: verdicts[result] for result in ("right", "unsure", "lingering", "wrong")},
         "onset_to_lasting_answer_s": spread(found_after),
         "close_to_report_s": spread(delays),

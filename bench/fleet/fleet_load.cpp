@@ -5,7 +5,7 @@
 //
 // Each job has the client library's own courier, and connections of its own, so to the peers it is like any other. What
 // makes the load cheap is that the jobs of one shape have the same events, which are made and encoded once. As each job
-// ends, it prints a line of JSON with how many events it recorded in each window, and how many were acknowledged.
+// ends, it prints a line of JSON with how many events of each window it recorded, and how many were acknowledged.
 #include <fmt/format.h>
 #include <sys/resource.h>
 
@@ -119,7 +119,7 @@ struct Source final : wire::Network {
             .workers = shape.at("workers"),
             .seeds = stage.cluster,
             .on_settled = [this](const segment::Header& header, client::Fate fate) {
-              acknowledged += fate == client::Fate::acknowledged ? header.events : 0;
+              if (fate == client::Fate::acknowledged) acknowledged[window_of(header.slice)] += header.events;
             }};
   }
   void call(const wire::Address& to, wire::Frame request, Nanos timeout, Respond respond) override {
@@ -128,7 +128,7 @@ struct Source final : wire::Network {
   void serve(Handler /*handler*/) override {}
 
   const std::string name;
-  std::uint64_t acknowledged = 0;
+  std::map<WindowId, std::uint64_t> acknowledged;
   wire::Dialer dialer;  // its connections refer to it, so it stays until the loop has stopped
   std::optional<client::Courier> courier;
 };

@@ -17,13 +17,14 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.path[:0] = [str(Path(__file__).resolve().parents[2] / part) for part in ("tests/e2e", "bench/load")]
-from fleet_grading import grade_fleet  # noqa: E402
+from fleet_grading import count_lost, grade_fleet  # noqa: E402
 from fleet_plan import Shape, draw_fleet  # noqa: E402
 from grading import Seen  # noqa: E402
 from local_cluster import BINARY, Cluster, Json, Peer, make_credentials  # noqa: E402
 from usage import Usage  # noqa: E402
 
 SETTLE_S = 15  # for the last reports, after the jobs' end
+QUIET_S = 30  # a cluster that has published nothing for so long is not clearing a backlog
 JOBS_PER_PROCESS = 200
 VIEWS = ("/api/v1/jobs", "/api/v1/status", "/metrics")
 
@@ -85,6 +86,28 @@ def measure_peers(cluster: Cluster, steady: range, kill: bool) -> Json:
     return usage.figures() | {path: time_view(cluster.peers[0], path) for path in VIEWS}
 
 
+def count_published(cluster: Cluster) -> int:
+    replies = [peer.get("/api/v1/status") for peer in cluster.peers if peer.pid]
+    return sum(reply.json()["counters"]["reports_published"] for reply in replies if reply.status == 200)
+
+
+def read_counts(cluster: Cluster, answers: dict[str, list[Seen]], loads: dict[str, Json]) -> dict[str, dict[int, int]]:
+    """The events in each report, by job and window.
+
+    A reader that falls behind loses its stream, so what seems lost is looked up for as long as a backlog is clearing.
+    """
+    counts = {job: {one.report["window"]: one.report["events"] for one in answers[job]} for job in loads}
+    published, deadline = 0, time.time() + QUIET_S
+    while (lacking := [job for job in loads if count_lost(counts[job], loads[job])]) and time.time() < deadline:
+        time.sleep(1)
+        if (now_published := count_published(cluster)) > published:
+            published, deadline = now_published, time.time() + QUIET_S
+            continue
+        for job in lacking:
+            counts[job] |= {report["window"]: report["events"] for report in cluster.peers[0].reports(job)}
+    return counts
+
+
 def measure(options: argparse.Namespace, cluster: Cluster) -> Json:
     first = int(time.time()) + 2 + options.ramp
     steady = range(first, first + options.duration)
@@ -105,16 +128,18 @@ def measure(options: argparse.Namespace, cluster: Cluster) -> Json:
     deadline = time.time() + SETTLE_S
     while time.time() < deadline and not all(map(has_last_report, loads)):
         time.sleep(0.2)
+    stored = read_counts(cluster, answers, loads)
     statuses = [peer.get("/api/v1/status").json() for peer in cluster.peers if peer.pid]
-    reports = max(sum(map(len, answers.values())), 1)
+    reports = max(sum(map(len, stored.values())), 1)
     figures |= {
         "cpu_ms_per_job_second": round(1000 * (figures["peer_cores"] + figures["etcd_cores"]) / options.jobs, 2),
+        "settled_after_s": round(time.time() - steady.stop),
         "peers_ready_at_end": sum(status["ready"] for status in statuses),
         "reports_published": sum(status["counters"]["reports_published"] for status in statuses),
         "analyses_per_report": round(sum(status["counters"]["windows_analysed"] for status in statuses) / reports, 2),
         "disk_bytes_per_report": sum(status["reports"]["bytes"] for status in statuses) // reports,
     }
-    return {"seed": options.seed} | figures | grade_fleet(shapes, answers, loads, steady)
+    return {"seed": options.seed} | figures | grade_fleet(shapes, answers, stored, loads, steady)
 
 
 def main() -> int:
