@@ -84,7 +84,9 @@ wire::Task<> Grace::count() {
                              cluster::strain_of(context_.ledger(), context_.roll, id).delay > kCongested;
       if (congested) stream.grace.was_congested(now);
       if (slow_writes) stream.grace.fell_behind(now);
-      stream.grace.tick(now, open != 0 && context_.ledger().spans_end() >= open, open);
+      const cluster::Job* job = stream.grace.keeps_any_out() ? context_.ledger().job(stream.name) : nullptr;
+      const bool reports_due = job != nullptr && job->head < job->record->sealed;
+      stream.grace.tick(now, open != 0 && context_.ledger().spans_end() >= open, open, reports_due);
       for (auto& [number, window] : stream.windows) {
         if (window.grace_from) window.grace_withheld += stream.grace.withheld_from(number);
       }

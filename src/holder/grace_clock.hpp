@@ -16,7 +16,8 @@ class GraceClock {
   static constexpr Nanos kTick = 100 * kMillisecond;
 
   // Call every kTick. `accepting` is whether the holder can take segments of `open_window`, the present one.
-  void tick(Nanos now, bool accepting, WindowId open_window) {
+  // `reports_due` is whether the job has windows that are sealed and not yet published.
+  void tick(Nanos now, bool accepting, WindowId open_window, bool reports_due = false) {
     const Nanos elapsed = now - std::exchange(ticked_at_, now);
     withheld_ = 0;
     const auto is_over = [this](const auto& each) { return each.second <= reading_; };
@@ -34,11 +35,13 @@ class GraceClock {
     // Overload slows the clock and does not stop it, or no report would come until the overload ended.
     const Nanos slowed = elapsed / 4, counted = now < behind_until_ ? slowed : elapsed;
     reading_ += counted;
-    withheld_ = counted - slowed;
+    // While earlier reports are due, it is they that will free room, and sealing more windows would bring none sooner.
+    withheld_ = reports_due ? counted : counted - slowed;
   }
   // How much of the last tick does not count for the window. A source offers its oldest slice first, so those of later
   // windows wait behind one that is turned away.
   Nanos withheld_from(WindowId window) const { return any_through(kept_out_, window) ? withheld_ : 0; }
+  bool keeps_any_out() const { return !kept_out_.empty(); }
   // Whether segments that the window was kept waiting for may still come. If not, what was withheld counts after all.
   bool expects_more_of(WindowId window) const {
     return any_through(kept_out_, window) || any_through(arriving_, window);

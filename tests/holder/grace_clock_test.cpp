@@ -70,6 +70,14 @@ TEST_F(GraceClockTest, WithholdsTimeOnlyFromAWindowThatIsKeptOutAndThoseBehindIt
   EXPECT_EQ(clock.withheld_from(refused), 0);
 }
 
+TEST_F(GraceClockTest, WithholdsAllTimeFromAWindowThatIsKeptOutWhileEarlierReportsAreDue) {
+  const WindowId next = window_at(now) - 5;
+  clock.lacked_room(now, next, next, false);
+  now += GraceClock::kTick;
+  clock.tick(now, true, window_at(now), true);
+  EXPECT_EQ(clock.withheld_from(next), GraceClock::kTick);
+}
+
 TEST_F(GraceClockTest, ExpectsWhatItTurnedAwayThroughAnOutageAndForAsLongAsItArrives) {
   const WindowId refused = window_at(now) - 3;
   clock.lacked_room(now, refused, refused - 1, false);

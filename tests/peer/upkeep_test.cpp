@@ -78,6 +78,8 @@ TEST_F(Upkeep, TheFloorRisesToWhatAllPeersButOneHaveShed) {
     const std::string& enrolled = *server.contents().at(cluster::keys::peer(peer)).value;
     record.shed[peer] = {unpack<cluster::PeerRecord>(enrolled).boot, {{store::test::kStream, floor}}};
   }
+  // Their stores are empty, so either might otherwise take its windows back first.
+  for (const char* peer : {"b", "c"}) peers.at(peer).loop.pause();
   const ledger::Transaction transaction{{}, {{cluster::keys::kRetention, pack(record)}}};
   const auto commit = [&]() -> wire::Task<> { co_await caller.ledger.commit(transaction); };
   wire::Scope scope;
