@@ -33,6 +33,8 @@ constexpr std::size_t kMaxSources = 2 * kMaxWorkers, kMaxLaunches = 16;
 // A process may take seconds to die, and its last watermarks die with it. So a stop is filed under those windows too.
 constexpr WindowId kStopReachesBack = 5;
 constexpr Nanos kFileStopAgainAfter = 250 * kMillisecond;
+// Each opening fails the planner's commit (opening.cpp), so openings make way when the spans are this near their end.
+constexpr Nanos kLeastPlannedAhead = 500 * kMillisecond;
 constexpr const char* kHoldersInDoubt = "the holders of the job's first windows are slow to answer";
 
 wire::Hello::Reply defer(std::string reason) { return {.status = HelloStatus::retry, .reason = std::move(reason)}; }
@@ -123,6 +125,8 @@ std::string Registrar::obstacle(const Filing& filing) const {
 
   const cluster::Job* job = ledger.job(filing.job);
   const wire::Launch& launch = filing.statement.launch;
+  const bool is_planner_behind = window_start(ledger.spans_end() + 1) < context_.roll.time()->now + kLeastPlannedAhead;
+  if (is_planner_behind && (job == nullptr || job->record->is_closed())) return "the next windows are being planned";
   if (!is_running(job)) {
     const auto running = [](const auto& other) { return is_running(&other.second); };
     const std::size_t most = most_running_jobs(context_.memory);

@@ -60,10 +60,14 @@ wire::Task<std::optional<analysis::WindowSpec>> shed_sealed(cluster::Context& co
     return true;
   };
   const cluster::ListSegments request{{}, manifest->stream, window};
-  const std::set<wire::Address> holders = span->peers_of(manifest->stream, window);
-  const auto replies =
-      co_await cluster::canvass<cluster::ListSegments>(context, holders, request, kShedListTimeout, enough);
-  enough(replies);
+  // The fence and repair may have put a segment's copies on any peers.
+  const std::vector<wire::Address> anyone = context.roll.responsive_peers();
+  const std::array rounds{span->peers_of(manifest->stream, window), std::set(anyone.begin(), anyone.end())};
+  for (const std::set<wire::Address>& peers : rounds) {
+    const auto replies =
+        co_await cluster::canvass<cluster::ListSegments>(context, peers, request, kShedListTimeout, enough);
+    if (enough(replies)) break;
+  }
   co_return spec;
 }
 

@@ -54,5 +54,18 @@ TEST_F(StalledNeighbour, OfTheSameSizeLeavesAJobAboutHalfOfTheStore) {
   EXPECT_GT(windows_kept(), 40);
 }
 
+using StartingNeighbours = Lives;
+
+TEST_F(StartingNeighbours, DoNotKeepWindowsFromBeingPlanned) {
+  launch({"run", 1}, {0});
+  stage.ledger.holds_up = [](const ledger::Transaction&) { return 100 * kMillisecond; };
+  for (int started = 0; started < 60; ++started) {
+    launch({"run", 1}, {0}, 0, fmt::format("neighbour{}", started));
+    world.run_for(50 * kMillisecond);
+    ASSERT_GE(stage.quorums.rbegin()->first, window_at(world.now())) << started;
+  }
+  stage.ledger.holds_up = nullptr;
+}
+
 }  // namespace
 }  // namespace holdup::peer
