@@ -130,13 +130,15 @@ def measure(options: argparse.Namespace, cluster: Cluster) -> Json:
         time.sleep(0.2)
     stored = read_counts(cluster, answers, loads)
     statuses = [peer.get("/api/v1/status").json() for peer in cluster.peers if peer.pid]
+    published = sum(status["counters"]["reports_published"] for status in statuses)
+    analysed = sum(status["counters"]["windows_analysed"] for status in statuses)
     reports = max(sum(map(len, stored.values())), 1)
     figures |= {
         "cpu_ms_per_job_second": round(1000 * (figures["peer_cores"] + figures["etcd_cores"]) / options.jobs, 2),
         "settled_after_s": round(time.time() - steady.stop),
         "peers_ready_at_end": sum(status["ready"] for status in statuses),
-        "reports_published": sum(status["counters"]["reports_published"] for status in statuses),
-        "analyses_per_report": round(sum(status["counters"]["windows_analysed"] for status in statuses) / reports, 2),
+        "reports_published": published,
+        "analyses_per_report": round(analysed / max(published, 1), 2),
         "disk_bytes_per_report": sum(status["reports"]["bytes"] for status in statuses) // reports,
     }
     return {"seed": options.seed} | figures | grade_fleet(shapes, answers, stored, loads, steady)

@@ -65,8 +65,12 @@ wire::Task<> Assembler::schedule() {
     now_ = context_.roll.time().value_or(cluster::Roll::Time{}).now;
     if (context_.loop.now() >= check_at) {
       check_at = context_.loop.now() + kCheckEvery;
+      if (context_.ledger().keeping->is_fleet()) {
+        for (Turnstile* each : {&gate_.turnstile(), &sealing_}) each->note_trip(context_.roll.usual_trip());
+      }
       stirred_.merge(waiting_);
       waiting_.clear();
+      context_.roll.own_health().turn_length = turns_.turn_length();
     }
     // Only then can a step fall due in a job that has not changed.
     const WindowId open = std::min(window_at(now_), context_.ledger().spans_end() + 1);
@@ -108,7 +112,7 @@ void Assembler::start_work(const std::string& name, const cluster::Job& job) {
   const Nanos unsealed_for = work.seal_stall.update(due ? job.record->revision : 0, now);
   work.stream = job.record->stream;
   if (due && !work.sealing && !is_too_soon_to_poll(*job.record) &&
-      turns_.is_mine(work.stream, job.record->next, unsealed_for)) {
+      turns_.is_mine(work.stream, job.record->next, sealing_.has_line() ? 0 : unsealed_for)) {
     scope_.spawn(seal(work, name));
   }
 
@@ -144,7 +148,7 @@ wire::Task<> Assembler::seal(Work& work, std::string name) {
   work.sealing = true;
   std::string failure;
   try {
-    co_await work.sealer.step();
+    co_await work.sealer.step(sealing_);
   } catch (const cluster::Unable&) {
     failure = "that keeps failing, or has crashed this peer";
   } catch (const std::exception& error) {
@@ -162,6 +166,7 @@ wire::Task<> Assembler::publish(Work& work, std::string name, cluster::Ref<clust
   const WindowId window = manifest->spec.window;
   work.publishing.insert(window);
   ++context_.counters.windows_analysed;
+  const std::shared_ptr<void> timed = turns_.time_turn(manifest->stream, window);
   bool failed = false;
   try {
     Asker asker(context_, manifest);

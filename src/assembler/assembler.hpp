@@ -20,6 +20,8 @@ class Assembler {
   Gate& gate() { return gate_; }
 
  private:
+  static constexpr int kSealsAtOnce = 64;
+
   // For how long a piece of work has been waiting.
   struct Stall {
     std::int64_t work = 0;
@@ -51,6 +53,7 @@ class Assembler {
   cluster::Context& context_;
   const Publisher::Means means_;
   Gate gate_;
+  Turnstile sealing_{context_.loop, kSealsAtOnce};
   Turns turns_{context_};
   std::unordered_map<std::string, Work> work_;
   std::set<std::string> stirred_;  // jobs that have changed, or ended a piece of work, since they were looked at

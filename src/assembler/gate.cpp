@@ -5,23 +5,9 @@
 namespace holdup::assembler {
 namespace {
 
-constexpr int kPlaces = 16;
-constexpr Nanos kLongestStay = kSecond;
 constexpr std::size_t kRememberedStreams = 32768;
 
 }  // namespace
-
-wire::Task<Gate::Pass> Gate::enter() {
-  if (inside_ < kPlaces) {
-    ++inside_;
-  } else {
-    const wire::Promise<bool> turn = line_.emplace_back();
-    co_await turn;
-  }
-  const Pass pass;
-  scope_.spawn(hold(pass));
-  co_return pass;
-}
 
 std::size_t Gate::expected_answer_bytes(const cluster::Manifest& manifest) const {
   const std::size_t usual = analysis::usual_answer_bytes(manifest.workers());
@@ -34,17 +20,6 @@ std::size_t Gate::expected_answer_bytes(const cluster::Manifest& manifest) const
 void Gate::note_answers(const cluster::Manifest& manifest, std::size_t bytes) {
   answer_bytes_[manifest.stream] = bytes;
   if (answer_bytes_.size() > kRememberedStreams) answer_bytes_.erase(answer_bytes_.begin());
-}
-
-wire::Task<> Gate::hold(Pass pass) {
-  loop_.after(kLongestStay, [pass] { pass.set(false); });
-  co_await pass;
-  if (line_.empty()) {
-    --inside_;
-  } else {
-    loop_.post([next = line_.front()] { next.set(true); });
-    line_.pop_front();
-  }
 }
 
 }  // namespace holdup::assembler

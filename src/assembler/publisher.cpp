@@ -122,12 +122,14 @@ void Publisher::only_count(Unanalysed why) {
 }
 
 wire::Task<> Publisher::work(Gate& gate, const wire::MemoryPool::Lease& lease) {
-  const Gate::Pass pass = co_await gate.enter();
+  Gate::Pass pass = co_await gate.enter();
   Outcome outcome = co_await analyse(gate, lease.bytes());
   while (outcome == Outcome::unanswered && pending() && !should_shed()) {
     co_await salvage();
+    pass.set(true);
     co_await wire::sleep(context_.loop, kRetryPause);
     if (gate.memory().has_waiters()) break;
+    pass = co_await gate.enter();
     outcome = co_await analyse(gate, lease.bytes());
   }
   pass.set(true);
@@ -171,8 +173,9 @@ bool Publisher::is_at_home() const {
          !context_.crashes.bars(manifest_->stream, window_ - 1);
 }
 
-// Whatever goes wrong here is met again by the holders, who can tell which slice is at fault.
-wire::Task<bool> Publisher::analyse_at_home(Gate& gate) try {
+// An analysis that fails here is left to the holders, who can tell which slice is at fault. A slice that cannot be
+// fetched is not: peers too busy for one fetch would be asked a hundred questions.
+wire::Task<Publisher::Outcome> Publisher::analyse_at_home(Gate& gate) try {
   const auto slices = std::make_shared<LocalSlices>(means_.segments, pending()->manifests, spec_.workers);
   const auto answer = [slices, inquiry = inquiry_, allowance = allowance_] {
     return slices->answer(*inquiry, *allowance);
@@ -193,23 +196,24 @@ wire::Task<bool> Publisher::analyse_at_home(Gate& gate) try {
     for (const cluster::SliceManifest& slice : lacking) loads.push_back(load(slice));
     auto loaded = co_await wire::gather(context_.loop, std::move(loads));
     for (std::size_t i = 0; i < lacking.size(); ++i) {
-      if (!loaded[i]) co_return true;
+      if (!loaded[i]) co_return Outcome::unanswered;
       slices->add(lacking[i].slice, std::move(*loaded[i]));
     }
   }
   gate.note_answers(*manifest_, 0);
-  co_return true;
+  co_return Outcome::analysed;
 } catch (const cluster::Unable&) {
-  co_return false;
+  co_return Outcome::start_again;
 } catch (const analysis::Outgrown&) {
-  co_return false;
+  co_return Outcome::start_again;
 }
 
 wire::Task<Publisher::Outcome> Publisher::analyse(Gate& gate, std::size_t leased_bytes) {
-  if (pending() && !std::exchange(tried_at_home_, true) && is_at_home()) {
+  if (pending() && !failed_at_home_ && is_at_home()) {
     steps_.begin("analysing");
-    const bool goes_on = co_await analyse_at_home(gate);
-    if (!goes_on) co_return Outcome::start_again;
+    const Outcome outcome = co_await analyse_at_home(gate);
+    failed_at_home_ = outcome == Outcome::start_again;
+    co_return outcome;
   }
   while (!inquiry_->questions().empty()) {
     const cluster::Job* job = pending();

@@ -45,8 +45,8 @@ class Publisher {
   enum class Outcome { analysed, unanswered, start_again };
   wire::Task<Outcome> analyse(Gate& gate, std::size_t leased_bytes);
   bool is_at_home() const;
-  // Takes the inquiry as far as it can without asking. False if it must start again.
-  wire::Task<bool> analyse_at_home(Gate& gate);
+  // Answers the inquiry's questions on this peer.
+  wire::Task<Outcome> analyse_at_home(Gate& gate);
   // In the record of crashes, which has each fallback apart.
   StreamId recorded_as() const;
   template <class Step>
@@ -67,7 +67,7 @@ class Publisher {
   analysis::WindowSpec spec_;     // the manifest's, less what has proved impossible
   std::size_t answer_bytes_ = 0;  // that a round's answers are expected to come to
   SliceId reach_ = 0;
-  bool tried_at_home_ = false;
+  bool failed_at_home_ = false;
   bool starts_afresh_ = false;  // the last fallback: the report does not go on from the one before
   Nanos may_shed_at_ = context_.loop.now();
   std::shared_ptr<analysis::Inquiry> inquiry_;

@@ -57,7 +57,7 @@ bool Sealer::due(WindowId open) const {
   return known->record->next < open && known->record->next <= context_.ledger().spans_end();
 }
 
-wire::Task<> Sealer::step() {
+wire::Task<> Sealer::step(Turnstile& turnstile) {
   const Record record = job()->record;
   all_in_at_.reset();
   awaited_.grace_used = 0;  // the last step may have been cut short
@@ -67,7 +67,9 @@ wire::Task<> Sealer::step() {
                            kLongestPause);
   for (; is_current(record); pause = std::min(pause + pause / 8, kLongestPause)) {
     steps.begin("polling");
-    if (context_.mirror.fresh()) co_await attempt(record, steps);
+    const Turnstile::Pass pass = co_await turnstile.enter();
+    if (is_current(record) && context_.mirror.fresh()) co_await attempt(record, steps);
+    pass.set(true);
     steps.waited_for(context_.mirror.fresh() ? describe(awaited_) : "the ledger");
     const Nanos rest = std::max(pause, std::min(std::exchange(awaited_.grace_left, 0), kLongestRest));
     if (is_current(record)) co_await wire::sleep(context_.loop, rest);

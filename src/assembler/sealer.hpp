@@ -7,6 +7,7 @@
 #include "assembler/attendance.hpp"
 #include "assembler/fence.hpp"
 #include "assembler/step_log.hpp"
+#include "assembler/turnstile.hpp"
 
 namespace holdup::assembler {
 
@@ -17,7 +18,7 @@ class Sealer {
   // Whether there is a step to take, while that window is the present one.
   bool due(WindowId open) const;
   // Returns once the record has changed, by this peer's commit or another's.
-  wire::Task<> step();
+  wire::Task<> step(Turnstile& turnstile);
   // Whom the step under way is waiting for.
   const Awaited& awaited() const { return awaited_; }
 

@@ -9,6 +9,9 @@ namespace {
 constexpr Nanos kStandInAfter = 700 * kMillisecond, kStandInLaterPerPiece = 20 * kMillisecond;
 // Past the third in line, peers step in only when something is badly wrong, and still one at a time.
 constexpr Nanos kAnyoneAfter = 10 * kSecond;
+// The limit is for peers that are all stuck, each for a reason of its own.
+constexpr int kStandInAfterTurns = 3;
+constexpr Nanos kLongestAllowance = 60 * kSecond;
 constexpr Nanos kReviewTurnsEvery = 50 * kMillisecond;
 // New turns cost a look at every job, and busy peers seem to come and go all the time.
 constexpr Nanos kTurnsLastPerJob = 500 * kMicrosecond;
@@ -34,7 +37,25 @@ void Turns::count_work() {
 
 // While most peers are slow, a second one only adds to the load.
 Nanos Turns::allowance() const {
-  return std::max({kStandInAfter, context_.roll.overdue_after(), kStandInLaterPerPiece * pieces_of_work_});
+  return std::max({kStandInAfter, context_.roll.overdue_after(), kStandInLaterPerPiece * pieces_of_work_,
+                   std::min(kStandInAfterTurns * context_.roll.usual_turn(), kLongestAllowance)});
+}
+
+std::shared_ptr<void> Turns::time_turn(StreamId stream, WindowId window) {
+  const cluster::Ref<wire::Span> span = context_.ledger().span_from(window);
+  if (!span || !span->group_of(stream) || is_for_another(stream, window)) return nullptr;
+  return {nullptr, [this, begun = turns_begun_.insert(context_.loop.now())](void* /*nothing*/) {
+            last_turn_ended_ = context_.loop.now();
+            last_turn_took_ = last_turn_ended_ - turns_begun_.extract(begun).value();
+          }};
+}
+
+// One job that is stuck does not count, as long as the others' turns end.
+Nanos Turns::turn_length() const {
+  const Nanos now = context_.loop.now();
+  const Nanos last = now < last_turn_ended_ + cluster::kSymptomMemory ? last_turn_took_ : 0;
+  if (turns_begun_.empty()) return last;
+  return std::max(last, now - std::max(*turns_begun_.begin(), last_turn_ended_ + kWindowLength));
 }
 
 bool Turns::review() {

@@ -2,7 +2,8 @@
 //
 // A rotating job's windows go round all peers. A grouped job's go to its first holder, which has its slices. The next
 // in line steps in at once if pings show that peer to be away or slow, and otherwise when the work has stalled. A job
-// that only waits behind the others of its group has not, and standing in for its peer would double the work.
+// that only waits behind the others of its group has not, and standing in for its peer would double the work. Nor has
+// one that takes about as long as most peers' jobs do.
 #pragma once
 
 #include "cluster/context.hpp"
@@ -30,6 +31,10 @@ class Turns {
   bool is_advancing(StreamId stream) const {
     return context_.loop.now() < progress_at_[stream % wire::kGroups] + kWindowLength / 2;
   }
+  // Times a turn at publishing while the result lives, if the window is of one of this peer's own groups.
+  std::shared_ptr<void> time_turn(StreamId stream, WindowId window);
+  // As in cluster::Health.
+  Nanos turn_length() const;
   // Counts the groups and rotating jobs that are running. The more there are, the longer each waits for its turn.
   void count_work();
 
@@ -41,6 +46,8 @@ class Turns {
   const cluster::Context& context_;
   std::array<Nanos, wire::kGroups> progress_at_{};
   Nanos pieces_of_work_ = 0;
+  std::multiset<Nanos> turns_begun_;  // of those that are being timed
+  Nanos last_turn_took_ = 0, last_turn_ended_ = 0;
   // Judging a peer takes too long to do for each of thousands of jobs, so these are as of `reviewed_at_`.
   std::set<wire::Address> able_;
   Nanos allowance_ = 0;

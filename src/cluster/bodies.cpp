@@ -66,7 +66,8 @@ wire::Task<> Bodies::empty_outbox(wire::Address peer) {
 wire::Task<> Bodies::send(wire::Address peer) {
   Outbox sent = std::exchange(outboxes_.at(peer), {.resting = true});
   sent.request.home = context_.mirror.home();
-  const auto reply = co_await wire::call(context_.network, peer, std::move(sent.request), kProposeTimeout);
+  const auto reply =
+      co_await wire::call(context_.network, peer, std::move(sent.request), context_.roll.stretch(kProposeTimeout));
   for (const std::shared_ptr<Lodging>& lodging : sent.lodgings) {
     const bool synced = reply && reply->synced;
     if (synced) {

@@ -12,7 +12,7 @@ template <class Request>
 wire::Task<std::optional<typename Request::Reply>> call_while(Context& context, wire::Address peer, Request request,
                                                               Nanos timeout, std::function<bool()> worth_awaiting) {
   static constexpr Nanos kWatchEvery = 100 * kMillisecond;
-  const auto reply = wire::call(context.network, peer, std::move(request), timeout);
+  const auto reply = wire::call(context.network, peer, std::move(request), context.roll.stretch(timeout));
   const auto boot = [&] { return context.roll.health(peer).value_or(Health{}).boot; };
   const auto restarted = [&, asked = boot()] { return asked != 0 && boot() != 0 && boot() != asked; };
   const auto watch = [&]() -> wire::Task<> {

@@ -26,6 +26,7 @@ wire::Task<Replies<Request>> canvass(Context& context, std::set<wire::Address> p
     wire::Promise<bool> news;
     wire::Address last;  // to answer, or to be waited for in vain
   } tally{peers};
+  timeout = context.roll.stretch(timeout);
   const auto ask = [&](wire::Address peer) -> wire::Task<> {
     auto reply = co_await wire::call(context.network, peer, request, timeout);
     if (reply) tally.replies.emplace(peer, std::move(*reply));

@@ -11,6 +11,7 @@ namespace {
 constexpr Nanos kPingTimeout = 2 * kSecond;
 constexpr Nanos kOverdueAfter = 250 * kMillisecond;
 constexpr int kOverdueFactor = 4;
+constexpr Nanos kLongestOverdue = 10 * kSecond;
 // A link works one way only if a peer goes on pinging for this long, beyond the time between pings, and answers none.
 constexpr Nanos kOneWayAfter = 500 * kMillisecond;
 
@@ -128,7 +129,9 @@ void Roll::Neighbour::note_trip(Nanos trip, Nanos stalls) {
   const auto lately = [](Nanos longest, Nanos latest) {
     return std::max(std::min(latest, kPingTimeout / kOverdueFactor), longest * 7 / 8);
   };
-  longest_trip = lately(longest_trip, trip);
+  // One pause makes one long trip, so only several in a row count for more than that.
+  const Nanos sustained = std::min({trip, 2 * longest_trip, kLongestOverdue / kOverdueFactor});
+  longest_trip = std::max(lately(longest_trip, trip), sustained);
   const Nanos latest = std::max<Nanos>(trip - stalls, 0);
   flight = std::min(latest, std::exchange(last_flight, latest));
   longest_flight = lately(longest_flight, latest);
@@ -147,7 +150,7 @@ wire::Task<> Roll::watch(wire::Address peer) {
     neighbour.ping_sent = sent;
     const Health heard = neighbour.health.value_or(Health{});
     const Ping ping{{}, {self_, own_.boot}, heard.boot, heard.shed_spares};
-    const auto reply = co_await wire::call(network_, peer, ping, kPingTimeout);
+    const auto reply = co_await wire::call(network_, peer, ping, stretch(kPingTimeout));
     neighbour.ping_sent.reset();
     const Nanos own_stall = stalled_for() - neighbour.stalled_at_ping;
     // The reply may be waiting to be read. A starved peer stalls in every ping, so that excuses only one in a row.
@@ -259,14 +262,27 @@ std::optional<double> Roll::usual(const wire::Address& except, Measure measure) 
   return values.empty() ? std::nullopt : std::optional(-lower_median(values));
 }
 
-Nanos Roll::overdue_after() const {
+Nanos Roll::usual_trip() const {
   std::vector<Nanos> trips;
   trips.reserve(neighbours_.size());
   for (const auto& [peer, neighbour] : neighbours_) trips.push_back(neighbour.longest_trip);
-  if (trips.empty()) return kOverdueAfter;
+  return trips.empty() ? 0 : lower_median(trips);
+}
+
+Nanos Roll::stretch(Nanos timeout) const { return std::max(timeout, kOverdueFactor * usual_trip()); }
+
+Nanos Roll::overdue_after() const {
+  if (neighbours_.empty()) return kOverdueAfter;
   const auto wait = usual({}, [&](const wire::Address& peer) { return std::optional(health(peer)->decoding_wait); });
-  const Nanos patience = std::max(kOverdueFactor * lower_median(trips), static_cast<Nanos>(wait.value_or(0)));
-  return std::clamp(patience, kOverdueAfter, kPingTimeout);
+  return stretch(std::clamp(static_cast<Nanos>(wait.value_or(0)), kOverdueAfter, kPingTimeout));
+}
+
+Nanos Roll::usual_turn() const {
+  std::vector<Nanos> lengths;
+  for (const auto& [peer, record] : mirror_.state().peers) {
+    if (const auto& its = health(peer); its && its->turn_length != 0) lengths.push_back(its->turn_length);
+  }
+  return lengths.size() < 2 ? 0 : lower_median(lengths);
 }
 
 bool Roll::responsive(const wire::Address& peer) const {

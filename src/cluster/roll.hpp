@@ -53,6 +53,12 @@ class Roll {
   bool sole_at_address(Nanos time) const;
   // For how long this peer has tried in vain to hear from it; 0 while it is live.
   Nanos silent_for(const wire::Address& peer) const;
+  // The longest that pings to most peers have lately taken.
+  Nanos usual_trip() const;
+  // Lengthens a call's timeout while most peers answer slowly. A call that is given up is still served, and then again.
+  Nanos stretch(Nanos timeout) const;
+  // How long most of the peers that have groups take to publish a window. It is 0 unless two have.
+  Nanos usual_turn() const;
   // How long a ping may take. It is longer while most peers are slow or busy, since turning from one to another only
   // adds work.
   Nanos overdue_after() const;

@@ -1,5 +1,4 @@
 // A cluster that has become a fleet: where its reports are, and what they survive.
-#include "analysis/open_bugs.hpp"
 #include "cluster/protocol.hpp"
 #include "peer/fleet_fixture.hpp"
 #include "wire/rpc.hpp"
@@ -120,6 +119,38 @@ TEST_F(Fleet, NoticesAHungDiskThatHasNoReportsToSave) {
   EXPECT_TRUE(within(40, [&] { return healthy(); }));
 }
 
+TEST_F(Fleet, AsksNoQuestionsAboutASliceThatItFailedToFetch) {
+  const wire::Address first = keepers("job0").front();
+  for (const auto& [job, source] : sources) stage.fabric.cut(source.address(), first);
+  for (auto& [address, peer] : peers) peer.boot()->loop.read_delay = 4 * kSecond;
+  int fetches = 0, questions = 0;
+  const auto observer = stage.fabric.observer;
+  stage.fabric.observer = [&](const wire::Frame& request) {
+    observer(request);
+    fetches += request.type == cluster::Fetch::kType ? 1 : 0;
+    questions += request.type == cluster::Ask::kType ? 1 : 0;
+  };
+  stage.world.run_for(20 * kSecond);
+  stage.fabric.observer = observer;
+  EXPECT_GT(fetches, 0);
+  EXPECT_EQ(questions, 0);
+  for (auto& [address, peer] : peers) peer.boot()->loop.read_delay = 0;
+  check_all();
+}
+
+// Each call then takes 2 to 4 s, as when every peer's loop has a long queue.
+TEST_F(Fleet, GoesOnPublishingWhileEveryCallOutlastsItsUsualTimeout) {
+  for (int tenths = 1; tenths <= 10; ++tenths) {
+    for (const auto& [address, peer] : peers) stage.fabric.extra_delay[address] = tenths * kSecond / 10;
+    stage.world.run_for(2 * kSecond);
+  }
+  const std::size_t before = oracle.reports("job0").size();
+  EXPECT_TRUE(within(60, [&] { return oracle.reports("job0").size() >= before + 3; }));
+  stage.fabric.extra_delay.clear();
+  EXPECT_TRUE(within(30, [&] { return is_on_time() && healthy(); }));
+  check_all();
+}
+
 // A peer that steps in for another which is no slower than itself only adds to the load that made both late.
 TEST_F(Fleet, AnalysesEachWindowOnceWhenAllPeersAreEquallySlow) {
   const auto total = [&](std::string_view name) {
@@ -135,7 +166,7 @@ TEST_F(Fleet, AnalysesEachWindowOnceWhenAllPeersAreEquallySlow) {
   const std::uint64_t begun = total("windows_analysed"), published = total("reports_published");
   stage.world.run_for(20 * kSecond);
   ASSERT_EQ(total("reports_published"), published);
-  EXPECT_OPEN_BUG(449, total("windows_analysed"), testing::Eq(begun));
+  EXPECT_EQ(total("windows_analysed"), begun);
 }
 
 }  // namespace

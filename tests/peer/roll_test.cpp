@@ -50,6 +50,14 @@ class RollTest : public testing::Test {
   std::deque<Peer> peers;
 };
 
+TEST_F(RollTest, NobodyIsTakenForDeadWhileAllAnswerEverMoreSlowly) {
+  for (int step = 1; step <= 60; ++step) {
+    for (const char* address : {"a", "b", "c"}) fabric.extra_delay[address] = step * kSecond / 60;
+    world.run_for(kSecond / 2);
+    for (const char* address : {"b", "c"}) ASSERT_TRUE(peers[0].context.roll.health(address)) << step;
+  }
+}
+
 TEST_F(RollTest, AllPassOverAStarvedPeerUntilItRecovers) {
   starve(1, kSecond);
   EXPECT_EQ(find_near("a"), 0);
