@@ -68,6 +68,17 @@ bool has_finished(const Case& now, const Past& next) {
          std::ranges::all_of(now.before.members, was_heard);
 }
 
+// A window analyses one launch. If the next begins in the same window as a failure, it may fail there too, unseen. What
+// is left of it then looks like a clean end.
+bool has_failed_unseen(const Case& now) {
+  const auto began_earlier = [](const WorkerFacts& worker) {
+    return worker.slices.front().born && !worker.slices.front().opened_unborn;
+  };
+  return now.seen.spec.window == now.seen.spec.earliest && now.before.restarts > 0 && !now.before.failure.empty() &&
+         std::ranges::any_of(now.seen.workers, began_earlier) &&
+         2 * std::ranges::count_if(now.members, &Member::is_alive) <= std::ssize(now.members);
+}
+
 }  // namespace
 
 void count_restarts(const Case& now, Verdict& verdict) {
@@ -76,7 +87,10 @@ void count_restarts(const Case& now, Verdict& verdict) {
   next.failed_for = again ? 0 : std::max(next.failed_for, 1) - 1;
   const auto forget_failure = [&] { std::tie(next.failed_for, next.broke) = std::pair(0, false); };
   if (has_outlived_failure(now, verdict)) forget_failure();
-  if (again && next.since_restart > 0) ++next.restarts;
+  if (has_failed_unseen(now)) std::tie(next.failed_for, next.broke) = std::pair(kRestartWindows, true);
+  // One restart may take several windows, but a new failure makes it another.
+  const bool fails = std::ranges::any_of(now.seen.workers, [](const WorkerFacts& w) { return w.vitals.failures > 0; });
+  if (again && (next.since_restart > 0 || fails)) ++next.restarts;
   next.since_restart = again ? 0 : std::min(next.since_restart, kRestartWindows) + 1;
   if (next.since_restart > kRestartWindows || (!again && has_finished(now, next))) next.restarts = 0;
   const bool has_come_back =
