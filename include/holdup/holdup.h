@@ -161,11 +161,12 @@ enum holdup_sign {
   HOLDUP_WATERMARK_MS,
   HOLDUP_UPLOAD_NS,
   HOLDUP_FAILURES,
-  HOLDUP_INPUT_MS
+  HOLDUP_INPUT_MS,
+  HOLDUP_REPLY_NS
 };
 /* Adds to a holdup_sign in the present slice of a worker that is open in this process. A backlog, a watermark, an
- * upload's age and an input's time are replaced instead. Any thread may call this and holdup_frame. They take a lock,
- * so call them a few times a slice at most. */
+ * upload's age, an input's time and a reply's time are replaced instead. Any thread may call this and holdup_frame.
+ * They take a lock, so call them a few times a slice at most. */
 HOLDUP_API void holdup_vital(holdup_job* job, uint32_t worker, uint32_t sign, uint64_t value);
 /* Where the worker's code is in the present slice, such as "JdbcSink.flush". */
 HOLDUP_API void holdup_frame(holdup_job* job, uint32_t worker, const char* frame);

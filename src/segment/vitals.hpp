@@ -16,8 +16,8 @@ using Sign = std::optional<std::int64_t>;
 // Low enough that a window of the largest job can be summed.
 inline constexpr std::int64_t kMaxSign = (std::int64_t{1} << 45U) - 1;
 
-// All but `backlog`, `watermark_ms`, `upload_ns`, `input_ms` and `frame` are amounts, which add up over slices. Those
-// of the machine are read once a window, in its last slice, and are 0 in the others.
+// All but `backlog`, `watermark_ms`, `upload_ns`, `input_ms`, `reply_ns` and `frame` are amounts, which add up over
+// slices. Those of the machine are read once a window, in its last slice, and are 0 in the others.
 struct Vitals {
   // The time that the kernel's figures cover. It ends up to 30 ms after the slice. A process with few workers
   // gives them in two slices of each window.
@@ -42,6 +42,7 @@ struct Vitals {
   Sign upload_ns;    // how long its part of a checkpoint has been on its way to storage; nothing if none is
   Sign failures;     // it failed by its own fault, at `frame`
   Sign input_ms;     // the time that its outside system gave to the last record that it read, since the epoch
+  Sign reply_ns;     // the mean time in which its asynchronous requests to an outside system were lately answered
   std::string frame;  // where its code was, as `Class.method`; empty if unavailable
   Samples samples;    // they have a section of their own
 
@@ -71,7 +72,8 @@ inline constexpr auto kSigns = std::to_array<SignField>({{"sampled_ns", &Vitals:
                                                          {"watermark_ms", &Vitals::watermark_ms},
                                                          {"upload_ns", &Vitals::upload_ns},
                                                          {"failures", &Vitals::failures},
-                                                         {"input_ms", &Vitals::input_ms}});
+                                                         {"input_ms", &Vitals::input_ms},
+                                                         {"reply_ns", &Vitals::reply_ns}});
 
 constexpr std::uint32_t sign_number(Sign Vitals::*member) {
   std::uint32_t number = 0;

@@ -1,6 +1,7 @@
 // What a source's backlog tells: whether the job has less to do, or fails to do it.
 #include "analysis/job_matchers.hpp"
 #include "analysis/numbers.hpp"
+#include "analysis/open_bugs.hpp"
 
 namespace holdup::analysis {
 namespace {
@@ -105,6 +106,11 @@ TEST(NoBacklog, ASlowFetchGetsNoAllClear) {
   EXPECT_THAT(slow["verdict"]["advice"], HasSubstr("slow to fetch"));
   const Json less = Reading{.gap = Reading::from(ms(10), ms(30))}.play(14).back();
   EXPECT_THAT(less["verdict"]["text"], HasSubstr("keeps up"));
+}
+
+TEST(NoBacklog, AFetchThatLosesAQuarterOfTheInputIsNotFine) {
+  const Json last = Reading{.fetch = Reading::from(ms(1), ms(13)), .tells_backlog = false}.play(30).back();
+  EXPECT_OPEN_BUG(344, last["health"]["state"], Not("fine"));
 }
 
 TEST(NoBacklog, ASlowFetchThatHasBecomeUsualIsNotSaidToKeepUpWithItsInput) {

@@ -138,7 +138,6 @@ def test_a_job_that_fails_for_its_checkpoints_has_not_ended(cluster: Cluster, tm
         cluster.wait_for_report(JOB, lambda report: report["verdict"]["kind"] == "restarting")
 
 
-@pytest.mark.xfail(reason="with several restarts in a window, a race decides whether the failures are counted")
 def test_a_job_that_fails_several_times_a_second_is_never_fine(cluster: Cluster, tmp_path: Path) -> None:
     settings = {"restart-strategy.fixed-delay.delay": "100ms", "restart-strategy.fixed-delay.attempts": 10**5}
     with Flink(tmp_path, cluster.address, settings | {"taskmanager.numberOfTaskSlots": 2}) as flink:
@@ -206,6 +205,7 @@ def test_records_that_were_in_flight_are_work_and_not_part_of_the_restore(cluste
 def test_a_wait_in_a_chain_is_for_the_system_of_the_operator_that_waits(cluster: Cluster, tmp_path: Path) -> None:
     with LoneFlink(tmp_path, cluster.address, {"parallelism.default": 1}) as flink:
         flink.submit(JOB, "Shipments", flink.faults, "keyed", "async")
+        began = time.time()
 
         def shares(since: float) -> dict[str, float]:
             """Of 3 s or more of the chain's time, by outside system, "run" or "wait"."""
@@ -221,3 +221,5 @@ def test_a_wait_in_a_chain_is_for_the_system_of_the_operator_that_waits(cluster:
             since = time.time() + 1
             found = wait_for(lambda: shares(since), "the chain's events")
             assert found.get(expected, 0) > 0.6, (slow, found)
+        replies = [e["reply_ns"] for e in events_since(cluster, began, tmp_path / "trace.jsonl") if "reply_ns" in e]
+        assert max(replies) > 100e6, "half of the requests took 300 ms"

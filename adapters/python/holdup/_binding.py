@@ -57,6 +57,7 @@ class Sign(enum.IntEnum):
     UPLOAD_NS = 13
     FAILURES = 14
     INPUT_MS = 15
+    REPLY_NS = 16
 
 
 _RawCounters = c_uint64 * len(Counters._fields)

@@ -1,6 +1,7 @@
 #include "analysis/judge/lag.hpp"
 
 #include "analysis/judge/cause.hpp"
+#include "analysis/judge/replies.hpp"
 #include "analysis/slice/outside.hpp"
 #include "analysis/window/fetches.hpp"
 
@@ -322,6 +323,16 @@ void take_backlog(const Case& now, Verdict& verdict) {
   name_as_lag(finding, intake.read > 0 ? beyond(intake.read + growth, intake.read) : 0, verdict);
 }
 
+void take_replies(const Case& now, Verdict& verdict) {
+  std::optional<Finding> late = find_late_replies(now, verdict.next.work);
+  const std::vector<Finding>& named = verdict.findings;
+  if (!late || verdict.falls_behind || (!named.empty() && !is_standing(named.front()) && !says_little(named.front())))
+    return;
+  add_late_replies(*late, verdict.symptom);
+  late->cost = verdict.symptom.sure_harm;
+  name_as_lag(*late, late->cost, verdict);
+}
+
 // Large state takes long to store. So an upload is overdue only beside those before it, and until then one that lags
 // behind the rest is a note.
 void take_upload(const Case& now, Verdict& verdict) {
@@ -377,6 +388,7 @@ void take_lags(const Case& now, Verdict& verdict) {
   if (now.mostly_missing()) return;
   take_backlog(now, verdict);
   take_event_time(now, verdict);
+  take_replies(now, verdict);
   take_upload(now, verdict);
   follow_supply(now, verdict);
 }

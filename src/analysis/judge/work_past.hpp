@@ -76,13 +76,24 @@ struct Visits {
   MSGPACK_DEFINE(list, windows, cost, typical, dealt, returned)
 };
 
+// How long an outside system takes to answer a stage's asynchronous requests.
+struct Replies {
+  Nanos usual = 0, latest = 0;
+  int lessons = 0;
+  int late = 0;    // evidence, from the latest windows in a row in which they were
+  int untold = 0;  // windows since the latest
+
+  MSGPACK_DEFINE(usual, latest, lessons, late, untold)
+};
+
 struct WorkPast {
   std::map<std::string, Visits> visits;  // by operator
   std::map<WorkerId, int> newcomers;     // windows since each began
   // The path's time in collectives that all have entered, in a window: over about a step, and while the job was well.
   Nanos in_collectives = 0, usual_in_collectives = 0;
+  std::map<std::string, Replies> replies;  // by operator
 
-  MSGPACK_DEFINE(visits, newcomers, in_collectives, usual_in_collectives)
+  MSGPACK_DEFINE(visits, newcomers, in_collectives, usual_in_collectives, replies)
 };
 
 }  // namespace holdup::analysis

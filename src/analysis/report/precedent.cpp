@@ -62,6 +62,7 @@ Past after_rescale(Past past, bool more) {
             .lost = past.lost,
             .failure = past.failure};
   next.usual_workers = past.usual_workers;
+  next.work.replies = std::move(past.work.replies);
   next.members.resize(past.members.size());
   return next;
 }

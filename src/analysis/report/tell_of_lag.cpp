@@ -13,6 +13,7 @@ class LagTeller : Teller {
   Words write() const {
     if (evidence_.measure == "backlog_growth") return backlog();
     if (evidence_.measure == "event_time_lost_ms") return event_time();
+    if (evidence_.measure == "reply_ms") return replies();
     if (evidence_.measure == "upload_ms") return upload();
     if (evidence_.measure == "behind_ms") return catching_up();
     return {fmt::format("{} No one thing accounts for it. Its time goes to {}.", describe_symptom(verdict_),
@@ -59,6 +60,15 @@ class LagTeller : Teller {
             "The job is falling behind its input: its event time has lost {} on the clock. {} for {} most of the time.",
             duration(evidence_.value * kMillisecond), sources_wait(), split_op(finding_.op).system),
         kCheckFetches, kNoRestart};
+  }
+
+  Words replies() const {
+    const std::string who = culprit_.worker == kNobody ? fmt::format("Operator {}", split_op(finding_.op).op)
+                                                       : capitalised_worker(now_, culprit_.worker);
+    return {fmt::format("{} has its asynchronous requests answered in {}, where {} is usual, so results come late.",
+                        who, duration(evidence_.value * kMillisecond),
+                        evidence_.typical == 0 ? "under 1 ms" : duration(evidence_.typical * kMillisecond)),
+            "Check the system that it calls, its client, and the way to it.", kNoRestart};
   }
 
   Words upload() const {

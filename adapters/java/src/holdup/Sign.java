@@ -17,5 +17,6 @@ public enum Sign {
   WATERMARK_MS,
   UPLOAD_NS,
   FAILURES,
-  INPUT_MS
+  INPUT_MS,
+  REPLY_NS
 }

@@ -17,6 +17,7 @@ public final class Vitals {
   private final Thread thread = Thread.currentThread();
   private final int kernelThread = Worker.thisThread();
   private final Map<Object, Long> uploads = new ConcurrentHashMap<>();
+  private final Replies replies = new Replies();
   private volatile Chain chain;
   private volatile Sources sources;
   private Counter recordsOut;
@@ -42,6 +43,10 @@ public final class Vitals {
     if (running != now) {
       running = now;
     }
+  }
+
+  public Replies replies() {
+    return replies;
   }
 
   public void sentWatermark(long timestamp) {
@@ -73,6 +78,10 @@ public final class Vitals {
     final long inputMs = sources == null ? 0 : sources.readInputMs();
     if (inputMs > 0) {
       tell(Sign.INPUT_MS, inputMs);
+    }
+    final long replyNs = replies.readMeanNs();
+    if (replyNs > 0) {
+      tell(Sign.REPLY_NS, replyNs);
     }
     uploads.values().stream().min(Long::compare).ifPresent(since -> tell(Sign.UPLOAD_NS, System.nanoTime() - since));
   }

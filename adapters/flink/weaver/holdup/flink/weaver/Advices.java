@@ -10,6 +10,7 @@ import holdup.flink.Vitals;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import net.bytebuddy.asm.Advice.Argument;
 import net.bytebuddy.asm.Advice.FieldValue;
 import net.bytebuddy.asm.Advice.OnMethodEnter;
@@ -178,6 +179,26 @@ final class Advices {
       final Subtask subtask = Hooks.current();
       if (subtask != null) {
         ((Tagged) executor).holdupTag(subtask.systemOf(operator));
+      }
+    }
+  }
+
+  interface Ask {
+    @OnMethodExit(suppress = Throwable.class)
+    static void exit(@This Object request) {
+      final Subtask subtask = Hooks.current();
+      if (subtask != null) {
+        ((Tagged) request).holdupTag(subtask.vitals().replies().asked());
+      }
+    }
+  }
+
+  interface TakeReply {
+    @OnMethodEnter(suppress = Throwable.class)
+    static void enter(@This Object request, @FieldValue("completed") AtomicBoolean isRepeat) {
+      final Runnable count = (Runnable) ((Tagged) request).holdupTag();
+      if (count != null && !isRepeat.get()) {
+        count.run();
       }
     }
   }

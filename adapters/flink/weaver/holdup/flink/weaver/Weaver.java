@@ -43,6 +43,8 @@ public final class Weaver {
   private static final String SUBPARTITION = NETWORK + "partition.PipelinedSubpartition";
   private static final String POOL = NETWORK + "buffer.LocalBufferPool";
   private static final String EXECUTOR = TASKS + "mailbox.MailboxExecutorImpl";
+  private static final String ASYNC = STREAMING + "api.operators.async.AsyncWaitOperator";
+  private static final String REQUEST = ASYNC + "$ResultHandler";
   private static final String SOURCE_METRICS = RUNTIME + "metrics.groups.InternalSourceReaderMetricGroup";
 
   private final ClassFileLocator files = new ClassFileLocator.Compound(
@@ -74,7 +76,7 @@ public final class Weaver {
   }
 
   private void plan() {
-    List.of(FACTORY, DESCRIPTOR, ATTEMPT_ID, TASK, SUBPARTITION, POOL, EXECUTOR).forEach(this::tag);
+    List.of(FACTORY, DESCRIPTOR, ATTEMPT_ID, TASK, SUBPARTITION, POOL, EXECUTOR, REQUEST).forEach(this::tag);
     hook(FACTORY, named("createDeploymentDescriptor"), "Deploy");
     hook(RUNTIME + "taskexecutor.TaskExecutor", named("submitTask"), "Submit");
     hook(RUNTIME + "taskexecutor.TaskExecutor", named("disconnectJobManagerConnection"), "Disconnect");
@@ -91,7 +93,9 @@ public final class Weaver {
     hook(TASKS + "mailbox.GaugePeriodTimer", isConstructor(), "Suspend");
     hook(TASKS + "mailbox.TaskMailboxImpl", named("take"), "TakeMail");
     hook(TASKS + "mailbox.Mail", named("run"), "RunMail");
-    hook(STREAMING + "api.operators.async.AsyncWaitOperator", named("open"), "OpenAsync");
+    hook(ASYNC, named("open"), "OpenAsync");
+    hook(REQUEST, isConstructor(), "Ask");
+    hook(REQUEST, named("complete"), "TakeReply");
     hook(EXECUTOR, named("yield"), "Yield");
     hook(SUBPARTITION, named("notifyDataAvailable"), "Offer");
     hook(SUBPARTITION, named("pollBuffer"), "Send");
