@@ -16,26 +16,25 @@ Faults::Undo Faults::add_process() {
   if (!job.elastic || job.restarting) return nullptr;
   const bool orderly = gentle_ || singly_;
   const std::shared_ptr<Scheduler> scheduler = job.scheduler;
-  const WorkerId first = scheduler->new_block();
+  const auto block = random_.one_in(2) ? scheduler->reused_block(random_) : Scheduler::Block{scheduler->new_block()};
   const auto process = std::make_shared<std::optional<std::weak_ptr<Source>>>();  // set once it starts or is called off
-  const auto start = [this, &job, scheduler, first, process, orderly] {
+  const auto start = [this, &job, scheduler, block, process, orderly] {
     if (*process || job.scheduler != scheduler || job.restarting) return;
-    const std::shared_ptr<Source> source = job.add_spare(first + random_.below(2));
-    *process = source;
-    if (!orderly && random_.one_in(3)) sustain(cut_off(source->address()));
+    const WorkerId worker = block.first + random_.below(2);
+    *process = !orderly && random_.one_in(3) ? add_unheard_spare(job, worker) : job.add_spare(worker);
   };
   const auto gone = std::make_shared<bool>(false);
   const Nanos apart = random_.one_in(2) ? 0 : random_.between(0, 1500 * kMillisecond);
   if (!orderly && random_.one_in(5)) {
     start();
-    stage_.world.after(apart, [scheduler, first, gone] {
-      if (!*gone) scheduler->vouch(first);
+    stage_.world.after(apart, [scheduler, block, gone] {
+      if (!*gone) scheduler->vouch(block);
     });
   } else {
-    scheduler->vouch(first);
+    scheduler->vouch(block);
     if (orderly || !random_.one_in(8)) stage_.world.after(apart, start);
   }
-  return [this, &job, scheduler, first, process, orderly, start, gone] {
+  return [this, &job, scheduler, block, process, orderly, start, gone] {
     if (orderly) start();
     *gone = true;
     const std::shared_ptr<Source> source =
@@ -46,12 +45,18 @@ Faults::Undo Faults::add_process() {
       stage_.tell("{} {}", source.lock()->address(), dies ? "dies" : "leaves");
       dies ? void(std::erase(job.spares, source.lock())) : source.lock()->finish();
     };
-    const Undo dismiss = [scheduler, first, lost = !orderly && random_.one_in(2)] {
-      scheduler->dismiss(first, lost ? Dismissal::lost : Dismissal::stopped);
+    const Undo dismiss = [scheduler, block, orderly, lost = !orderly && random_.one_in(2)] {
+      scheduler->dismiss(block.first, lost ? Dismissal::lost : Dismissal::stopped);
+      if (!orderly) scheduler->give_back(block);
     };
     const bool warned = random_.one_in(2);
     (warned ? dismiss : leave)();
-    orderly&& warned ? stage_.world.after(random_.between(0, 5 * kSecond), leave) : sustain(warned ? leave : dismiss);
+    // An orderly scheduler reuses a block only when its process has gone.
+    const Undo rest = [this, scheduler, block, orderly, second = warned ? leave : dismiss] {
+      second();
+      if (orderly) stage_.world.after(kSliceLength, [scheduler, block] { scheduler->give_back(block); });
+    };
+    (orderly && warned) ? stage_.world.after(random_.between(0, 5 * kSecond), rest) : sustain(rest);
   };
 }
 

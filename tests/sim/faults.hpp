@@ -57,6 +57,7 @@ class Faults {
   Undo replace_process(Job& job, std::size_t process);
   Undo isolate(const std::vector<Machine*>& machines);
   Undo cut_off(const wire::Address& source);
+  std::shared_ptr<Source> add_unheard_spare(Job& job, WorkerId worker);
   void keep_to_some_of(const std::vector<Fault>& kinds);
 
   Undo kill();
@@ -101,6 +102,7 @@ class Faults {
   Undo overlap_runs();
   Undo take_end_back();
   Undo fail_over();
+  Undo outlive_successors();
   Undo add_process();
 
   Undo strike_together();

@@ -54,7 +54,7 @@ void Job::give_block(std::size_t process) {
     scheduler->dismiss(last->second, stage_.random.one_in(2) ? wire::Dismissal::lost : wire::Dismissal::stopped);
   }
   if (last == blocks_.end() || !careless || !stage_.random.one_in(4)) blocks_[process] = scheduler->new_block();
-  if (process != 0) scheduler->vouch(blocks_[process]);
+  if (process != 0) scheduler->vouch({blocks_[process]});
 }
 
 void Job::start(std::size_t process) {
@@ -62,7 +62,9 @@ void Job::start(std::size_t process) {
   last_start = stage_.world.now();
   if (elastic) give_block(process);
   processes[process] = make_source(address(process), present_launch(), workers_of(process), lateness[process]);
-  if (coordinated && process == 0) scheduler->appoint(processes[0], careless && stage_.random.one_in(4));
+  if (!coordinated || process != 0) return;
+  const bool forgetful = careless && stage_.random.one_in(4);
+  scheduler->appoint(processes[0], forgetful, stage_.random.one_in(2));
 }
 
 void Job::intrude(const std::string& run, Nanos late_by) {

@@ -5,31 +5,51 @@
 namespace holdup::sim {
 
 // The scheduler of one run of an elastic job. It gives out blocks of worker numbers, and vouches for them through
-// whichever process is the coordinator, if any is.
+// whichever processes are its coordinators, if any are.
 class Scheduler {
  public:
   static constexpr std::uint32_t kBlock = 4;
+  struct Block {
+    WorkerId first = 0;
+    std::uint32_t count = kBlock;
+  };
 
   // The numbers are spread over all that there are.
   WorkerId new_block() { return ++given_ * 612'345'676U % kWorkerNumbers; }
-  // The process takes over. Unless it is `forgetful`, it knows of the blocks that are in use.
-  void appoint(const std::shared_ptr<Source>& coordinator, bool forgetful) {
-    coordinator_ = coordinator;
-    for (const WorkerId first : forgetful ? std::set<WorkerId>() : in_use_) coordinator->vouch(first, kBlock);
+  // A block that was given back, as it was or shifted, widened or narrowed. A new one if there is none.
+  Block reused_block(Random& random) {
+    if (free_.empty()) return {new_block()};
+    const auto [first, count] = free_.back();
+    free_.pop_back();
+    const std::array<Block, 4> forms{{{first, count}, {first + 1, count}, {first - 1, count + 2}, {first + 1, 2}}};
+    return forms.at(random.below(forms.size()));
+  }
+  void give_back(Block block) { free_.push_back(block); }
+
+  // The process takes over, or coordinates `beside` the others. Unless it is `forgetful`, it knows the blocks in use.
+  void appoint(const std::shared_ptr<Source>& coordinator, bool forgetful, bool beside) {
+    if (!beside) coordinators_.clear();
+    coordinators_.push_back(coordinator);
+    for (const auto& [first, count] : forgetful ? decltype(in_use_)() : in_use_) coordinator->vouch(first, count);
     coordinator->coordinate();
   }
-  void vouch(WorkerId first) {
-    in_use_.insert(first);
-    if (const auto coordinator = coordinator_.lock()) coordinator->vouch(first, kBlock);
+  void vouch(Block block) {
+    in_use_[block.first] = block.count;
+    for (const auto& each : coordinators_) {
+      if (const auto coordinator = each.lock()) coordinator->vouch(block.first, block.count);
+    }
   }
   void dismiss(WorkerId first, wire::Dismissal dismissal) {
     in_use_.erase(first);
-    if (const auto coordinator = coordinator_.lock()) coordinator->dismiss(first, dismissal);
+    for (const auto& each : coordinators_) {
+      if (const auto coordinator = each.lock()) coordinator->dismiss(first, dismissal);
+    }
   }
 
  private:
-  std::weak_ptr<Source> coordinator_;
-  std::set<WorkerId> in_use_;
+  std::vector<std::weak_ptr<Source>> coordinators_;
+  std::map<WorkerId, std::uint32_t> in_use_;
+  std::vector<Block> free_;
   std::uint32_t given_ = 0;
 };
 

@@ -256,6 +256,34 @@ void Faults::fail_over_from(Job& job, const std::weak_ptr<Source>& owner, Worker
   });
 }
 
+// It is cut off from its start, and its buffer may be full before its hello.
+std::shared_ptr<Source> Faults::add_unheard_spare(Job& job, WorkerId worker) {
+  const std::size_t usual = job.buffer_bytes;
+  if (random_.one_in(3)) job.buffer_bytes = random_.between(2, 8) * kKiB;
+  std::shared_ptr<Source> spare = job.add_spare(worker);
+  job.buffer_bytes = usual;
+  sustain(cut_off(spare->address()));
+  return spare;
+}
+
+// A process is cut off, and spares take all its workers. It runs on, and opens one of them anew.
+Faults::Undo Faults::outlive_successors() {
+  const Victim victim(cluster_);
+  if (victim.source.expired() || victim.source.lock()->running().empty()) return nullptr;
+  sustain([this, victim, workers = victim.source.lock()->running()] {
+    if (healed_ || victim.job.restarting || victim.source.expired()) return;
+    stage_.tell("{} is replaced, and runs on", victim.job.address(victim.process));
+    for (const WorkerId worker : workers) {
+      if (!victim.job.present_launch().may_have(worker)) continue;
+      const auto spare = random_.one_in(4) ? add_unheard_spare(victim.job, worker) : victim.job.add_spare(worker);
+      sustain([spare] { spare->finish(); });
+    }
+    victim.source.lock()->end_now(workers.front());
+    victim.source.lock()->open(workers.front());
+  });
+  return cut_off(victim.job.address(victim.process));
+}
+
 // Each trouble shows best where there are few others.
 void Faults::keep_to_some_of(const std::vector<Fault>& kinds) {
   kinds_ = kinds;
@@ -288,7 +316,7 @@ void Faults::crowd() {
 void Faults::keep_to_lost_news() {
   const std::vector lives{&Faults::end_worker,    &Faults::end_worker,       &Faults::end_source,
                           &Faults::finish_worker, &Faults::duplicate_source, &Faults::fail_over,
-                          &Faults::take_end_back, &Faults::exit_in_outage};
+                          &Faults::take_end_back, &Faults::exit_in_outage,   &Faults::outlive_successors};
   const std::vector troubles{&Faults::cut_all_power, &Faults::cut_all_power, &Faults::add_stray,
                              &Faults::restart_job,   &Faults::pause_source,  &Faults::pause_all,
                              &Faults::cut_source,    &Faults::overlap_runs};
@@ -303,8 +331,9 @@ void Faults::keep_to_lost_news() {
 void Faults::keep_to_sources() {
   keep_to_launches();
   punctual_ = false;
-  kinds_.insert(kinds_.end(), {&Faults::keep_late, &Faults::keep_late, &Faults::delay_source, &Faults::end_source,
-                               &Faults::end_worker, &Faults::fail_over, &Faults::fail_over});
+  kinds_.insert(kinds_.end(),
+                {&Faults::keep_late, &Faults::keep_late, &Faults::delay_source, &Faults::end_source,
+                 &Faults::end_worker, &Faults::fail_over, &Faults::fail_over, &Faults::outlive_successors});
   longest_ = random_.between(1, 12) * kSecond;
 }
 
