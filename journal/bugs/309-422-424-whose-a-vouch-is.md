@@ -28,4 +28,6 @@ The seal takes it to mean the one that runs, and takes that back if the process 
 | 1336 | A dismissal was kept for as long as its process ran on, so the process had the short grace for good. | After 60 s the dismissal only says whose the old vouch was. |
 | 2430 | A run forgot its answered vouches when its coordinator was replaced, and listed one when the coordinator returned and stated it again. | Answered vouches are kept. |
 
+Once the simulation also reused the blocks of healthy jobs, three seeds in 1,000 listed a process that had started just after its dismissal and finished before its block's next vouch. It now answers its own vouch.
+
 The first attempt had widened the oracle's excuses to pass. They were [written afresh](358-the-oracles-excuses.md) instead.

@@ -58,7 +58,7 @@ class Vouching {
   // Those of them that have not lapsed.
   std::vector<std::size_t> in_force(WorkerId worker) const;
   bool has_lapsed(const cluster::Vouched& vouched) const;
-  bool belongs_to_next(const std::vector<std::size_t>& places, std::size_t place, Nanos opened) const;
+  bool belongs_to_next(const std::vector<std::size_t>& places, std::size_t place, Nanos opened, Nanos left) const;
   bool is_forgotten(const cluster::Vouched& vouched, bool runs_on) const;
 
   Nanos start_, close_;

@@ -401,6 +401,18 @@ TEST_F(Coordinated, AProcessMayFinishJustBeforeItsVouch) {
   EXPECT_EQ(amiss_through(4), "");
 }
 
+TEST_F(Coordinated, OrStartJustAfterItsDismissalThoughItsBlockIsSoonReused) {
+  at(1.1);
+  driver.vouch(20, 10);
+  driver.dismiss(20, Dismissal::stopped);
+  at(1.2);
+  launch(run, {20}).finish();
+  at(1.6);
+  driver.vouch(20, 10);
+  launch(run, {20});
+  EXPECT_EQ(amiss_through(4), "");
+}
+
 TEST_F(Coordinated, ABlocksDismissalDoesNotCoverAProcessThatStartsThereLater) {
   at(1.3);
   executor.finish();
