@@ -47,6 +47,7 @@ Run& run_of(std::vector<Run>& runs, const wire::Launch& launch) {
 struct Showing {
   std::size_t run = 0;
   bool spoke = false, closed = false, departs = false, stopped = false;
+  bool closed_the_last = false;  // and so named every worker that had run by then
   bool has_segments = false, analysed = false;
   bool drops_out = false;                       // of its run, as it has expired or been replaced
   std::map<WorkerId, wire::Life> lives;         // as it closed the window
@@ -103,6 +104,7 @@ class RollCall {
     for (std::size_t i = 0; i < runs().size(); ++i) {
       for (auto& [id, known] : runs()[i].sources) {
         showings_[id].run = i;
+        showings_[id].closed_the_last = known.heard_until == 0 && last_close == start_;
         if (known.heard_until == 0) known.heard_until = last_close;
       }
       for (auto& [worker, life] : runs()[i].lives) {
@@ -282,7 +284,8 @@ class RollCall {
       // Any statement but a goodbye may be followed by another life that is lost too.
       const bool was_over =
           statement.kind == Statement::Kind::goodbye && life.was_lived() && life.until < window_start(from);
-      if (from >= fenced_.window || was_over) continue;
+      const bool is_new = showings_.at(statement.source).closed_the_last || life.first_window() >= fenced_.window;
+      if (from >= fenced_.window || was_over || is_new) continue;
       missed_.insert(life.worker);
       WindowId& earliest = result_.spec.missed_from;
       earliest = earliest == 0 ? from : std::min(earliest, from);

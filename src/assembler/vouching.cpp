@@ -117,7 +117,8 @@ void Vouching::match(std::vector<Vouched>& vouches, const cluster::Presences& pr
 
 // Rule 1. A process may open a little before its vouch is made. But a vouch that ended only with its coordinator may be
 // repeated by the next one for a process that is slow to start, so then the next vouch has to come first.
-bool Vouching::belongs_to_next(const std::vector<std::size_t>& places, std::size_t place, Nanos opened, Nanos left) const {
+bool Vouching::belongs_to_next(const std::vector<std::size_t>& places, std::size_t place, Nanos opened,
+                               Nanos left) const {
   const wire::Vouch& vouch = all_[place].vouch;
   const Nanos end = end_of(all_[place]);
   if (opened < end - wire::kClockError) return false;
@@ -142,7 +143,8 @@ void Vouching::match(std::vector<Vouched>& vouches, Handle handle, Nanos left, W
     if (vouch.began >= close_) break;
     const bool is_first = place == places.front();
     const bool had_left = left != 0 && left <= vouch.began && !(is_first && coordinated_ && left >= start_);
-    const bool fits = !had_left && vouch.began < dismissed_at && !belongs_to_next(places, place, opened, left == 0 ? kStillStands : left);
+    const bool fits = !had_left && vouch.began < dismissed_at &&
+                      !belongs_to_next(places, place, opened, left == 0 ? kStillStands : left);
     const bool was_there = !is_first && opened < vouch.began - wire::kClockError;
     if (fits && (each.process.source == 0 || (is_new && !was_there && opened < each.sure_from))) {
       each.process = handle;

@@ -75,11 +75,14 @@ struct Life {
   LifeState state = LifeState::running;
   Nanos began = 0;  // in cluster time
   Nanos until = 0;  // when it ended or failed; if it runs, the end of the watermark's window, or the hello's present
+  // How many windows earlier the source first opened the worker, leaving out lives that it has ceased to state.
+  std::uint32_t earlier_windows = 0;
 
   // A source whose relay has lost sends of a worker that it never opened names the worker with no times.
   bool was_lived() const { return until > 0; }
+  WindowId first_window() const { return window_at(began) - earlier_windows; }
   bool operator==(const Life&) const = default;
-  MSGPACK_DEFINE(worker, state, began, until)
+  MSGPACK_DEFINE(worker, state, began, until, earlier_windows)
 };
 
 // The segments that were cut under one key in one window. A life has none before its first slice, and that is no gap.

@@ -27,6 +27,21 @@ TEST_F(Owing, AWorkerThatIsKnownOnlyFromItsSegmentsIsListed) {
     EXPECT_THAT(report(window).missing, testing::Contains(std::pair(2, "silent")));
 }
 
+TEST_F(Owing, AWorkerIsMissedOnlyIfItHadBegunBeforeTheReportThatHearsOfIt) {
+  Source& pool = launch({"", 0}, {0});
+  at(1.5);
+  cut_off(pool);
+  pool.open(1);
+  at(2.5);
+  pool.end_now(1);
+  at(4.5);
+  pool.open(1);
+  pool.open(2);
+  at(10.5);
+  reconnect(pool);
+  EXPECT_EQ(amiss_through(6), "1-3: 0 silent; 4: 1 missed from 1");
+}
+
 class FullBuffer : public Lives {
  protected:
   FullBuffer() {

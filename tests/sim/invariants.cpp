@@ -266,6 +266,7 @@ class Audit {
   bool may_have_missed(WorkerId worker) const {
     return std::ranges::any_of(lives_of(worker), [&](const Life* life) {
       const WindowId from = std::max(report_->missed_from, window_at(life->process->began - kClockSlack));
+      if (life->opened >= window_start(window_)) return false;
       for (WindowId window = from; window < window_; ++window) {
         if (!has_delivered(*life->process, window)) return true;
       }

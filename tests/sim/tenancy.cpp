@@ -90,7 +90,8 @@ bool Tenancy::is_plainly_meant(const Tenant& tenant, const History::Vouch& vouch
       const Nanos opened_by = tenant.opened + kClocksAgreeWithin;
       const bool had_ended =
           (vouch.is_dismissed() && vouch.until <= opened_by) || !was_told(vouch, other.began, window_at(other.began));
-      const bool may_be_early = was_sent_away(vouch) && window_at(other.began - kClocksAgreeWithin) <= window_at(opened_by);
+      const bool may_be_early =
+          was_sent_away(vouch) && window_at(other.began - kClocksAgreeWithin) <= window_at(opened_by);
       if (had_ended && other.began <= tenant.left && (other.began <= opened_by || may_be_early)) return false;
       continue;
     }
