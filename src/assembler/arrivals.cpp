@@ -87,8 +87,7 @@ struct Assurance {
     coordinated &= !turnout.coordinators.empty();
     const Vouching vouching(run, turnout, window);
     const auto is_dismissed = [&](cluster::Handle handle, const auto& workers) {
-      return std::ranges::all_of(workers,
-                                 [&](WorkerId worker) { return vouching.dismissal_of(handle, worker) != nullptr; });
+      return std::ranges::all_of(workers, [&](WorkerId worker) { return vouching.is_leaving(handle, worker); });
     };
     for (const auto& [id, source] : run.sources) {
       if (!is_dismissed({id, source.began}, source.workers)) continue;

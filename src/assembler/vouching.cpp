@@ -141,6 +141,7 @@ void Vouching::match(std::vector<Vouched>& vouches, Handle handle, Nanos left, W
     Vouched& each = vouches[place];
     const wire::Vouch& vouch = each.vouch;
     if (vouch.began >= close_) break;
+    each.came_back |= each.written_off && !each.answered && each.process.is(handle);
     const bool is_first = place == places.front();
     const bool had_left = left != 0 && left <= vouch.began && !(is_first && coordinated_ && left >= start_);
     const bool fits = !had_left && vouch.began < dismissed_at &&
@@ -199,6 +200,11 @@ const wire::Vouch* Vouching::dismissal_of(Handle handle, WorkerId worker) const 
   return dismissal_of(all_[std::ranges::max(places, {}, [this](std::size_t place) {
     return std::pair(end_of(all_[place]), order_made(all_[place].vouch));
   })]);
+}
+
+bool Vouching::is_leaving(Handle handle, WorkerId worker) const {
+  const auto came_back = [&](std::size_t place) { return all_[place].came_back && all_[place].process.is(handle); };
+  return dismissal_of(handle, worker) != nullptr && std::ranges::none_of(covering(worker), came_back);
 }
 
 bool Vouching::ends(const Vouched& vouched) const {

@@ -40,6 +40,8 @@ class Vouching {
   const wire::Vouch* dismissal_of(const cluster::Vouched& vouched) const;
   // The same for the process that has this worker.
   const wire::Vouch* dismissal_of(cluster::Handle handle, WorkerId worker) const;
+  // Whether that process has only a short grace. If it has come back from missing that, it has the whole grace again.
+  bool is_leaving(cluster::Handle handle, WorkerId worker) const;
   // Whether no later window lists the process, unless a coordinator states the vouch again.
   bool ends(const cluster::Vouched& vouched) const;
 

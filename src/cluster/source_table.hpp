@@ -88,10 +88,11 @@ struct Vouched {
   Nanos opened = 0;           // when that opened its first worker in the block
   Nanos sure_from = 0;        // if it leaves before this, it may have been the block's earlier user
   bool has_stand_in = false;  // is set afresh for each window. Format 3 stored another flag in its place
+  bool came_back = false;     // its process was heard again after it had been written off
 
   bool was_heard() const { return answered || process.source != 0; }
   bool operator==(const Vouched&) const = default;
-  MSGPACK_DEFINE(vouch, orphaned_at, answered, written_off, has_stand_in, process, opened, sure_from)
+  MSGPACK_DEFINE(vouch, orphaned_at, answered, written_off, has_stand_in, process, opened, sure_from, came_back)
 };
 using Vouches = std::multimap<WorkerId, Vouched>;  // by the first worker of each
 

@@ -202,6 +202,14 @@ TEST_F(Coordinated, AMinuteLaterItHasTheWholeGraceAgain) {
   EXPECT_EQ(amiss_through(66), "");
 }
 
+TEST_F(Coordinated, SoHasOneThatComesBackFromMissingItsShortGrace) {
+  executor.lateness = seconds(2.4);
+  at(1.5);
+  driver.dismiss(10, Dismissal::stopped);
+  for (int window = 8; window <= 14; ++window)
+    EXPECT_TRUE(report(window).complete && report(window).events_by_worker.contains(10)) << window;
+}
+
 TEST_F(Coordinated, AFailedWorkerIsWrittenOffWithItsProcess) {
   at(1.5);
   executor.abandon(11);
