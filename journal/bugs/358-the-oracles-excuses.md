@@ -14,3 +14,6 @@
 
 The check for needless listings was changed in both directions. It used to allow a vouch to be listed in any window that its process had not closed, so it could not see 424. It now counts a clean goodbye as an answer, and a dismissal as an end.
 It allows a listing in the window of the goodbye if the vouch came after that goodbye, and beside a process that was dismissed before the vouch or started after its end. In each of these, the same statements arise when the vouch means an unheard process, and then the listing is owed.
+
+Two other demands changed with the product. A window need no longer wait 6 s for a minute after a block's reuse, since the block's new process must now be listed itself.
+A worker in a stopped block need not be `terminated` if another vouch can mean its process, or if it belongs to a process that started there after the dismissal. A second reader found that excuse at first covering the whole block.

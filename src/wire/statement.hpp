@@ -76,11 +76,11 @@ struct Life {
   Nanos began = 0;  // in cluster time
   Nanos until = 0;  // when it ended or failed; if it runs, the end of the watermark's window, or the hello's present
   // How many windows earlier the source first opened the worker, leaving out lives that it has ceased to state.
-  std::uint32_t earlier_windows = 0;
+  std::optional<std::uint32_t> earlier_windows;
 
   // A source whose relay has lost sends of a worker that it never opened names the worker with no times.
   bool was_lived() const { return until > 0; }
-  WindowId first_window() const { return window_at(began) - earlier_windows; }
+  WindowId first_window() const { return earlier_windows ? window_at(began) - *earlier_windows : 0; }
   bool operator==(const Life&) const = default;
   MSGPACK_DEFINE(worker, state, began, until, earlier_windows)
 };

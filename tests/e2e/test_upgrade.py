@@ -117,12 +117,19 @@ def test_what_a_release_stored_outlives_a_crash_an_upgrade_and_a_lost_disk(relea
         # The old run could not say goodbye, and may be running on. Nothing else is missing once it has been replaced.
         owed = 0 if release in KNEW_NO_PROCESSES else 8
         old_run = [{"worker": worker, "reason": "refused", "replaced": True} for worker in range(owed)]
-        expiry = min((report["window"] for report in reports if "expired" in report), default=reports[-1]["window"])
+        last_heard = max(report["window"] for report in reports if len(report["workers"]) == 8 and report["events"])
         for window, report in enumerate(relaunched()[2:], relaunched()[2]["window"]):
-            assert (report["window"], report["missing"]) == (window, old_run if window <= expiry else [])
-            assert "given_up" not in report
+            expiries = [earlier["window"] for earlier in reports if "expired" in earlier and earlier["window"] < window]
+            assert not owed or all(expiry >= last_heard + 60 for expiry in expiries)
+            missing = [] if expiries else old_run
+            assert (report["window"], report["missing"], report["complete"]) == (window, missing, not missing)
         assert all(later["previous"] == earlier["digest"] for earlier, later in zip(reports, reports[1:]))
         assert not any(report["complete"] and report["events"] == 0 for report in reports[len(published) :])
+        if owed:
+            expiry = cluster.wait_for_report("live", lambda report: "expired" in report, 90)["window"]
+            events += acknowledged(start_job(cluster, "live", 3, workers=4))
+            wait_for(lambda: sum(int(report["events"]) for report in relaunched()) == events, "the last reports")
+            assert_whole_chain([report for report in relaunched() if report["window"] > expiry])
 
         for peer in cluster.peers:
             assert_refused_untouched(peer, old)

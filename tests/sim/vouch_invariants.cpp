@@ -85,12 +85,25 @@ class VouchAudit {
     }
   }
 
-  // Whether another coordinator, or the same one again, may have had the last word on the worker.
+  // Whether the worker may be listed for another vouch, or for a process that started in the block after the dismissal.
   bool is_superseded(const History::Vouch& vouch, WorkerId worker) const {
-    return std::ranges::any_of(history_.vouches, [&](const History::Vouch& other) {
-      return &other != &vouch && other.coordinator->launch == *launch_ && other.covers(worker) &&
-             other.began <= report_.seal.at;
-    });
+    std::set<const History::Process*> users;
+    for (const History::Life& life : history_.lives) {
+      if (life.key.worker == worker && life.process->launch == *launch_ && life.opened <= report_.seal.at)
+        users.insert(life.process);
+    }
+    const auto has_moved_in = [&](const History::Process* user) {
+      return user != tenancy_.tenants_of(vouch).front().process && user->began >= vouch.until;
+    };
+    const auto has_it = [&](const History::Vouch& other) {
+      if (&other == &vouch || other.coordinator->launch != *launch_ || !other.covers(worker) ||
+          other.began > report_.seal.at)
+        return false;
+      return other.first == worker || std::ranges::any_of(users, [&](const History::Process* user) {
+               return tenancy_.may_be_meant(*tenancy_.tenant_of(other, user), other, window_);
+             });
+    };
+    return std::ranges::any_of(users, has_moved_in) || std::ranges::any_of(history_.vouches, has_it);
   }
 
   // A coordinator that has taken over may dismiss a process on behalf of one that is silent.
@@ -144,11 +157,6 @@ class VouchAudit {
     if (dismissed_in < window_ &&
         (last_closed(*vouch.coordinator, reports_, window_) != window_ || any_expiry_since(dismissed_in)))
       return;
-    const auto& tenants = tenancy_.tenants_of(vouch);
-    const auto has_moved_in = [&](const Tenancy::Tenant& tenant) {
-      return &tenant != &tenants.front() && tenant.process->began >= vouch.until && tenant.opened <= report_.seal.at;
-    };
-    if (std::ranges::any_of(tenants, has_moved_in)) return;
     for (const auto& [worker, reason] : report_.missing) {
       demand(!vouch.covers(worker) || reason != "silent" || report_.terminated.contains(worker) ||
                  is_superseded(vouch, worker),
