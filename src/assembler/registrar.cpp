@@ -30,8 +30,6 @@ constexpr Nanos kPutAgainAfter = 10 * kMillisecond;
 constexpr Nanos kHelloPutTimeout = 3 * kSecond;
 // With these, a job's table has room in the ledger beside a manifest.
 constexpr std::size_t kMaxSources = 2 * kMaxWorkers, kMaxLaunches = 16;
-// A process may take seconds to die, and its last watermarks die with it. So a stop is filed under those windows too.
-constexpr WindowId kStopReachesBack = 5;
 constexpr Nanos kFileStopAgainAfter = 250 * kMillisecond;
 // Each opening fails the planner's commit (opening.cpp), so openings make way when the spans are this near their end.
 constexpr Nanos kLeastPlannedAhead = 500 * kMillisecond;
@@ -101,7 +99,7 @@ wire::Task<wire::Will::Reply> Registrar::execute(wire::Will will) {
   wire::Statement& stop = filing.statement;
   const WindowId last = window_at(stop.stopped_at);
   const Nanos give_up_at = context_.loop.now() + wire::kHelloWindows * kWindowLength;
-  for (stop.window = last - kStopReachesBack; stop.window <= last && context_.loop.now() < give_up_at;) {
+  for (stop.window = last - wire::kStopReachesBack; stop.window <= last && context_.loop.now() < give_up_at;) {
     const cluster::Job* job = context_.ledger().job(filing.job);
     if (job == nullptr || job->record->is_closed()) break;
     filing.envelope = segment::enclose(stop.window, pack(stop));

@@ -15,6 +15,9 @@
 
 namespace holdup::wire {
 
+// A process may take seconds to die, and its last watermarks die with it. So a stop is filed under those windows too.
+inline constexpr WindowId kStopReachesBack = 5;
+
 struct LastWords {
   struct alignas(8) Opening {
     WorkerId worker = 0;

@@ -45,7 +45,9 @@ struct FakeCluster {
   void execute(const wire::Will& will) {
     ++wills;
     if (const auto stop = will.is_sound() ? will.stop(time()) : std::nullopt) {
-      stated.emplace_back(*stop).window = window_at(stop->stopped_at);
+      for (WindowId back = wire::kStopReachesBack; back >= 0; --back) {
+        stated.emplace_back(*stop).window = window_at(stop->stopped_at) - back;
+      }
     }
   }
 
