@@ -61,6 +61,8 @@ The tester is a model. The first four tests failed before their fixes; for the l
 | 819 | A process that had just been dismissed as lost read as stopped (`lost_process_reads_as_stopped`). | Its coordinator's stop dismissed it before any watermark told of the loss. | The last words date the last loss, and a stop soon after dismisses nobody. | `test_a_coordinators_stop_does_not_hide_a_loss_that_it_had_yet_to_state` |
 | 821 | A job that kept SIGTERM blocked and then crashed read as stopped (`crash_after_sigterm_reads_as_stop`). | The note stayed while the signal was pending. | It stays for 0.1 s at most, and only under the default action. | `test_a_crash_while_sigterm_stays_blocked_is_a_crash` |
 
+The five scripts pass, with their controls, and so does that of 818 with `--together`.
+
 ## Cost
 
 - Each job handle has one more sleeping thread, two more connections, five more descriptors, and about twenty more small packets a second. By the socket's settings, they wake each peer about every 3 s.

@@ -1,6 +1,6 @@
 # 804 to 806 and 809: MPI's polls, Java's clock and PySpark's exit
 
-**Found by** testers of the clients (models). All are other forms, or results, of [612 to 616](611-617-clients-and-connectors.md). Each test of MPI and Java failed before its fix.
+**Found by** testers of the clients (models). All are other forms, or results, of [612 to 616](611-617-clients-and-connectors.md). Each test failed before its fix.
 
 | bug | how it showed | cause | fix | test |
 |---|---|---|---|---|

@@ -25,3 +25,15 @@ def test_threads_are_unharmed_by_having_their_stacks_sampled(case: str, newest: 
 def test_output_files_and_status_are_the_same(shared_cluster: Cluster, tmp_path: Path) -> None:
     command = [sys.executable, ROOT / "tests/data/python/ordinary.py"]
     assert_fails_alike(shared_cluster, "ordinary-python", command, tmp_path, FROM_CHECKOUT)
+
+
+def test_a_stack_leaves_the_jobs_collector_nothing_to_find() -> None:
+    program = """
+import gc, holdup, sys
+job = holdup.Job("tidy", 1, cluster=sys.argv[1], quiet=True)
+while gc.collect(): pass
+job.stack_of(0, sys._getframe())
+print(gc.collect())
+"""
+    command = [sys.executable, "-c", program, f"127.0.0.1:{free_ports(1)}"]
+    assert subprocess.check_output(command, env=os.environ | FROM_CHECKOUT, timeout=60) == b"0\n"

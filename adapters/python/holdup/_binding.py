@@ -67,6 +67,12 @@ def _text(text: str | None) -> bytes | None:
     return None if text is None else os.fsencode(text)
 
 
+@functools.cache
+def _array_type(element: Any, length: int) -> Any:
+    """ctypes would make it again after each collection, and leave it for the next."""
+    return element * length
+
+
 def _checked(handle: int | None) -> int | None:
     if handle is None and (reason := load().holdup_error()):
         raise ValueError(os.fsdecode(reason))
@@ -467,7 +473,7 @@ class Job:
     def stack(
         self, worker: int, frames: Sequence[str], own: int = 0, remote: str = "", *, at: int | None = None
     ) -> None:
-        texts = (ctypes.c_char_p * len(frames))(*map(_text, frames))
+        texts = _array_type(ctypes.c_char_p, len(frames))(*map(_text, frames))
         if at is None:
             self._c.holdup_stack(self._handle, worker, texts, len(texts), own, _text(remote))
         else:
@@ -478,7 +484,7 @@ class Job:
         self._tell_stack(worker, stack_from(innermost), native_id)
 
     def _tell_stack(self, worker: int, stack: Stack, native_id: int | None) -> None:
-        remote = ctypes.create_string_buffer(128)
+        remote = _array_type(ctypes.c_char, 128)()
         if native_id:
             self._c.holdup_remote_address(native_id, remote, len(remote))
         self.stack(worker, *describe(stack), os.fsdecode(remote.value))
