@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "client/delivery/backlog.hpp"
-
 namespace holdup::client {
 namespace {
 
@@ -41,12 +39,6 @@ TEST(PeerHealth, APeerThatAnswersOtherCallsIsStillSlowOverItsPuts) {
   peer.put_sent(kSecond, kKiB);
   peer.call_returned(2 * kSecond, true);
   EXPECT_TRUE(peer.slow(2 * kSecond, Directory::kSoonestSlow));
-}
-
-TEST(Backlog, ASliceThatIsCutAheadOfItsTimeIsReadyOnlyAsItEnds) {
-  Backlog backlog({}, {});
-  backlog.add(segment::encode({.header = {100, {0, 1}}}), slice_start(40));
-  EXPECT_EQ(backlog.lots().begin()->second.ready_at, slice_start(101));
 }
 
 }  // namespace

@@ -1,26 +1,44 @@
 #include "client/delivery/backlog.hpp"
 
+#include <numeric>
+
+#include "segment/blocks.hpp"
+#include "segment/summary.hpp"
+
 namespace holdup::client {
 namespace {
 
 constexpr std::size_t kFullLotBytes = 2 * kMiB;
 constexpr std::size_t kParcelOverheadBytes = 384;  // with the allocator's, and its lot's if it travels alone
+constexpr std::size_t kLotEntriesBytes = 256;      // its entries among the shrinkable, and in its source's account
 
 std::size_t cost(const Parcel& parcel) { return parcel.bytes.size() + kParcelOverheadBytes; }
 
-// A segment that says only how many events `original` held, and whether the worker ended.
+std::uint64_t lost_in(const segment::Blocks& blocks) {
+  std::uint64_t events = 0;
+  for (const segment::Blocks::Group& group : blocks.groups()) {
+    if (group.kind != segment::Kind::lost) continue;
+    const segment::Fields gaps = segment::Fields::scratch(group.size);
+    segment::Blocks::read_fields(group, gaps);
+    events = std::reduce(gaps.values.begin(), gaps.values.end(), events);
+  }
+  return events;
+}
+
+// A segment that says only how many events `original` held, and whether the worker ended. The events are not decoded,
+// as they would take twenty times their bytes, just when the budget is used up.
 Blob gap_note(const Blob& original) {
   segment::Segment note;
-  segment::decode(original.view(), note);
-  std::vector<segment::Event> events{{.kind = segment::Kind::lost, .value = note.header.events}};
-  for (const segment::Event& event : note.events) {
-    if (event.kind == segment::Kind::lost) events.front().value += event.value;
-    if (event.kind == segment::Kind::end) events.push_back(event);
+  segment::Summary summary;
+  const segment::Blocks blocks = segment::decode_front(original.view(), note, summary);
+  note.events = {{.kind = segment::Kind::lost, .value = note.header.events + lost_in(blocks)}};
+  if (note.header.final) {
+    segment::Event& end = note.events.emplace_back(0, segment::Kind::end);
+    blocks.for_each(blocks.size() - 1, [&](std::size_t, std::size_t, segment::Offset at) { end.offset_ns = at; });
   }
   const Nanos start = slice_start(note.header.slice);
   note.opening = {.activity = segment::Activity::lost, .since = start, .period_since = start};
   note.ops.resize(1);
-  note.events = std::move(events);
   return segment::encode(note);
 }
 
@@ -43,7 +61,7 @@ void Backlog::add(Blob bytes, Nanos ready_at) {
 }
 
 void Backlog::trim(std::size_t budget_bytes) {
-  while (bytes_ > budget_bytes) {
+  while (bytes_ + lots_.size() * kLotEntriesBytes > budget_bytes) {
     // Were those on their way the first to go, a small budget and a slow cluster would get nothing acknowledged.
     if (shrinkable_bytes_ > (lots_.begin()->second.in_flight() ? 0 : bytes_ / 2)) {
       const auto lot = lots_.find(*shrinkable_.begin());
