@@ -16,10 +16,30 @@ constexpr Nanos kOwnPause = kSecond, kUpsetFor = 2 * kSecond;
 // Peers that are overloaded may seem to come and go all the time.
 constexpr Nanos kBetweenUpsets = 10 * kSecond;
 
+// A source that lags by the whole grace gets only the first slices of each window in, however much it records. Its
+// other segments are taken to be of the usual size. A worker with none at all may not be running.
+std::uint64_t likely_undelivered_events(const cluster::Manifest& manifest) {
+  if (manifest.spec.silent.empty()) return 0;
+  std::map<WorkerId, std::uint64_t> delivered;  // by each silent worker
+  std::uint64_t segments = 0, lacking = 0;
+  for (std::size_t place = 0; place < manifest.keys.size(); ++place) {
+    const auto own = std::ranges::count_if(manifest.members, [place](const auto& slice) { return slice.has(place); });
+    const WorkerId worker = manifest.keys[place].worker;
+    segments += own;
+    if (own > 0 && std::ranges::binary_search(manifest.spec.silent, worker)) delivered[worker] += own;
+  }
+  for (const analysis::ShedWorker& shed : manifest.spec.shed_workers) {
+    if (shed.dropped > 0) delivered.erase(shed.worker);  // its source has said how many
+  }
+  for (const auto& [worker, own] : delivered)
+    lacking += kSlicesPerWindow - std::min<std::uint64_t>(own, kSlicesPerWindow);
+  return segments == 0 ? 0 : manifest.events * lacking / segments;
+}
+
 }  // namespace
 
 std::uint64_t weight_of(const cluster::Manifest& manifest) {
-  std::uint64_t weight = manifest.events + kWorkerWeight * manifest.keys.size();
+  std::uint64_t weight = manifest.events + likely_undelivered_events(manifest) + kWorkerWeight * manifest.keys.size();
   for (const analysis::ShedWorker& worker : manifest.spec.shed_workers) weight += worker.dropped;
   return weight;
 }
@@ -52,9 +72,12 @@ void Shedder::weigh_jobs() {
   std::map<StreamId, Watch> before = std::exchange(watches_, {});
   for (const auto& [name, job] : context_.ledger().jobs) {
     const StreamId stream = job.record->stream;
-    const std::uint64_t lately = before.contains(stream) ? before.at(stream).weight / 16 * 15 : 0;
+    const cluster::Manifest* latest = job.manifests.empty() ? nullptr : job.manifests.rbegin()->second.get();
+    // In a deep overload next to nothing comes in time, which is no sign that the job has shrunk.
+    const bool starved = latest != nullptr && !latest->spec.silent.empty() && context_.overloading.contains(stream);
+    const std::uint64_t lately = before.contains(stream) ? before.at(stream).weight : 0;
     const std::uint64_t weight =
-        std::max(job.manifests.empty() ? 0 : weight_of(*job.manifests.rbegin()->second), lately);
+        std::max(latest == nullptr ? 0 : weight_of(*latest), starved ? lately : lately / 16 * 15);
     if (weight < context_.least_shed_weight || !job.needed_from()) continue;
     watches_.insert(before.extract(stream));
     watches_[stream].job = name;

@@ -207,8 +207,12 @@ wire::Task<wire::Put::Reply> Admission::put(wire::Put request) {
       reply.statuses[place] = result == Committer::Appended::full ? PutStatus::retry : PutStatus::absent;
     }
   }
-  for (const std::size_t place : counted) count(reply.statuses[place]);
-  time_delivery(request, segments.bytes + request.offer.bytes * request.offer.segments);
+  std::uint64_t late_bytes = 0;  // or an overload in which all come too late would seem to be over
+  for (const std::size_t place : counted) {
+    count(reply.statuses[place]);
+    if (reply.statuses[place] == PutStatus::sealed) late_bytes += request.blobs[place].size();
+  }
+  time_delivery(request, segments.bytes + late_bytes + request.offer.bytes * request.offer.segments);
   if (const OpenStream* stream = streams_.find(request.stream)) {
     reply.open_from = first_slice(stream->record->decided + 1);
     reply.notice = notice_for(*stream->table, request.source);

@@ -1,8 +1,6 @@
 #include "assembler/shedder.hpp"
 
-#include <gmock/gmock.h>
-
-#include "analysis/open_bugs.hpp"
+#include <gtest/gtest.h>
 
 namespace holdup::assembler {
 namespace {
@@ -12,7 +10,11 @@ TEST(Weight, CountsWhatASilentWorkerFailedToDeliver) {
   for (const int slice : {0, 1, 2}) manifest.members[slice].set(0);
   EXPECT_EQ(weight_of(manifest), 302'500) << "it has ended";
   manifest.spec.silent = {0};
-  EXPECT_OPEN_BUG(624, weight_of(manifest), testing::Ge(cluster::kLeastShedWeight));
+  EXPECT_EQ(weight_of(manifest), 1'002'500);
+  manifest.spec.silent = {0, 1, 2};
+  EXPECT_EQ(weight_of(manifest), 1'002'500) << "the others are dead, or have not started";
+  manifest.spec.shed_workers = {{.worker = 0, .dropped = 600'000}};
+  EXPECT_EQ(weight_of(manifest), 902'500) << "what it shed counts once";
 }
 
 }  // namespace

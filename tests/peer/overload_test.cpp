@@ -11,10 +11,14 @@ class Overload : public Lives {
   static constexpr int kLaunched = 5, kOnset = 20, kEnd = kOnset + 60;
 
   Overload() {
-    for (auto& [address, peer] : peers) peer.settings.least_shed_weight = 1;
+    restart_with_least_weight(1);
+    at(kLaunched);
+  }
+
+  void restart_with_least_weight(std::uint64_t weight) {
+    for (auto& [address, peer] : peers) peer.settings.least_shed_weight = weight;
     kill_peers();
     start_peers();
-    at(kLaunched);
   }
 
   void start_jobs(std::uint32_t declared = kWorkers) {
@@ -238,6 +242,23 @@ TEST_F(Overload, IsABacklogThatGoesOnGrowing) {
   at(kOnset + 50);
   const ledger::Write& span = stage.ledger.contents().at(cluster::keys::span(first + kOnset + 50));
   EXPECT_GT(unpack<wire::Span>(*span.value).shed_of(record().stream).slices, 0);
+  load_links(0);
+}
+
+// The job is heavy enough to shed only if five of its workers count.
+TEST_F(Overload, ThatLetsNothingInForAWhileDoesNotMakeTheJobSeemLight) {
+  restart_with_least_weight(12'500);
+  at(2 * kLaunched);
+  start_jobs();
+  load_links(3);
+  at(kOnset + 10);
+  load_links(20);
+  at(kEnd);
+  load_links(3);
+  for (int window = kEnd + 20; window < kEnd + 30; ++window) {
+    ASSERT_GT(report(window).shed, 0) << window;
+    expect_every_event_told(window);
+  }
   load_links(0);
 }
 
