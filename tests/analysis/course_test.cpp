@@ -1,6 +1,7 @@
 // How a verdict begins, goes on and ends: sudden and slow onsets, phases and backlogs.
 #include <gmock/gmock.h>
 
+#include "analysis/open_bugs.hpp"
 #include "analysis/scatterer.hpp"
 
 namespace holdup::analysis {
@@ -97,12 +98,21 @@ TEST(Recovery, ABacklogThatDrainsIsNeitherSkewNorASlowStage) {
   EXPECT_EQ(all[31]["verdict"]["kind"], "none");
 }
 
-TEST(Recovery, WorkThatWasMissedLongAgoDoesNotHideAHotKey) {
-  const auto task = [](WorkerId id, Nanos now) {
+Json verdict_on_a_hot_key_after_a_fault_from(Nanos onset) {
+  const auto task = [onset](WorkerId id, Nanos now) {
     if (id == 3 && now >= ms(30'000)) return scattering::Piecework{ms(12), 300};
-    return scattering::Piecework{id == 3 && now >= ms(7000) && now < ms(20'000) ? ms(40) : ms(4)};
+    return scattering::Piecework{id == 3 && now >= onset && now < ms(20'000) ? ms(40) : ms(4)};
   };
-  const Json verdict = scattering::Scatterer{.task = task}.play(35).back()["verdict"];
+  return scattering::Scatterer{.task = task}.play(35).back()["verdict"];
+}
+
+TEST(Recovery, WorkThatWasMissedLongAgoDoesNotHideAHotKey) {
+  const Json verdict = verdict_on_a_hot_key_after_a_fault_from(ms(6000));
+  EXPECT_OPEN_BUG(364, verdict["kind"], testing::Eq("skew"));
+}
+
+TEST(Recovery, ASecondLessOfMissedWorkDoesNotHideAHotKey) {
+  const Json verdict = verdict_on_a_hot_key_after_a_fault_from(ms(7000));
   EXPECT_EQ(verdict["kind"], "skew") << verdict;
 }
 
