@@ -15,15 +15,17 @@ CROWD = min(400, 32 * len(os.sched_getaffinity(0)))  # more would starve the pee
 HOSTS = Setup(options=["--segment-bytes=3GB"], hosts=True)  # nothing ages out
 
 
-def busy_load(delay_s: int) -> Load:
+def busy_load(delay_s: int, **options: object) -> Load:
     """One process is paced, and holds its telemetry back."""
 
     def load(bed: Bed) -> None:
         bed.recorder.start_source(
-            WORKERS, range(PER_PROCESS), rate=RATE, paced_from_s=int(time.time()), delay_s=delay_s
+            WORKERS, range(PER_PROCESS), rate=RATE, paced_from_s=int(time.time()), delay_s=delay_s, **options
         )
         for first in range(PER_PROCESS, WORKERS, PER_PROCESS):
-            bed.recorder.start_source(WORKERS, range(first, first + PER_PROCESS), rate=RATE, queued_percent=25)
+            bed.recorder.start_source(
+                WORKERS, range(first, first + PER_PROCESS), rate=RATE, queued_percent=25, **options
+            )
 
     return load
 

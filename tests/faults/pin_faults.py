@@ -4,6 +4,7 @@ import json
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from pathlib import Path
 
 from history import Json
 from local_cluster import BINARY, job_path
@@ -15,9 +16,14 @@ INCIDENT_BYTES = 1536 << 10  # three pins
 INCIDENTS, EVERY_S = 9, 9
 
 
-def holdup(bed: Bed, *arguments: object, given: bytes = b"") -> subprocess.CompletedProcess[bytes]:
+def holdup(
+    bed: Bed, *arguments: object, given: bytes = b"", program: Path = BINARY
+) -> subprocess.CompletedProcess[bytes]:
     return subprocess.run(
-        [str(BINARY), *map(str, arguments)], env=bed.recorder.environment, input=given, capture_output=True
+        [str(program), *map(str, arguments)],
+        env=bed.recorder.environment,
+        input=given,
+        capture_output=True,
     )
 
 
@@ -33,6 +39,7 @@ def play_incidents(bed: Bed, job: str, count: int) -> None:
         "--rate=20000",
         f"--duration={starts[-1] + 8}s",
         *faults,
+        program=bed.recorder.program,
     )
 
 

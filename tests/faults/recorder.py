@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import http.client
+import itertools
 import json
 import os
 import random
@@ -38,7 +39,9 @@ class Recorder:
     `credentials` is a directory with the sources' and the readers' tokens, such as the peers' own.
     """
 
-    def __init__(self, directory: Path, addresses: Sequence[str], credentials: Path | None, job: str) -> None:
+    def __init__(
+        self, directory: Path, addresses: Sequence[str], credentials: Path | None, job: str, program: Path = BINARY
+    ) -> None:
         directory.mkdir(parents=True)
         self.directory, self.job = directory, job
         self.environment = {name: value for name, value in os.environ.items() if not name.startswith("HOLDUP_")}
@@ -46,7 +49,10 @@ class Recorder:
             self.environment["HOLDUP_CREDENTIALS"] = str(credentials)
         self.sources: list[subprocess.Popen[bytes]] = []
         self.newest: dict[str, int] = {}  # the last window that each watched peer has served
+        self.program = program  # new sources use the library beside it
+        self.replayers: dict[int, Path] = {}  # by engine, for the reports that another release made
         self._credentials = credentials
+        self._engines: dict[int, int] = {}  # by window, as first served
         self._windows: dict[str, int] = {}  # by report id
         self._recomputed: set[int] = set()
         self._replayed = 0  # the last window that needs no more tries
@@ -99,7 +105,8 @@ class Recorder:
         arguments = [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
         with open(self.directory / SOURCES.replace("*", str(len(self.sources))), "wb") as log:
             command = [str(BINARY.with_name("fault_source")), *arguments]
-            self.sources.append(subprocess.Popen(command, env=self.environment, stdout=log))
+            environment = self.environment | {"LD_LIBRARY_PATH": str(self.program.parent)}
+            self.sources.append(subprocess.Popen(command, env=environment, stdout=log))
         return self.sources[-1]
 
     def stop_sources(self, timeout_s: float = 90) -> None:
@@ -189,16 +196,18 @@ class Recorder:
     def _replay_until(self, last: int, retry_later: bool) -> None:
         with self._lock:
             due = sorted({window for window in self._windows.values() if self._replayed < window <= last})
-        for page in (due[index:][:PAGE] for index in range(0, len(due), PAGE)):
+        by_engine = [list(windows) for _, windows in itertools.groupby(due, self._engines.get)]
+        for page in (each[index:][:PAGE] for each in by_engine for index in range(0, len(each), PAGE)):
             if not self.replay(page[0], page[-1]) and retry_later and page[-1] > last - 3 * REPLAY_AFTER_S:
                 return
             self._replayed = page[-1]
 
     def replay(self, first: int, last: int) -> bool:
-        """Returns whether the windows could be exported."""
+        """Returns whether the windows could be exported. They must be of one engine."""
+        replayer = self.replayers.get(self._engines.get(first, 0), BINARY)
         command = [str(BINARY), "export", f"--job={self.job}", f"--from={first}", f"--to={last}", "--out=-"]
         with subprocess.Popen(command, env=self.environment, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as export:
-            replay = subprocess.run([str(BINARY), "replay", "--json", "-"], stdin=export.stdout, capture_output=True)
+            replay = subprocess.run([str(replayer), "replay", "--json", "-"], stdin=export.stdout, capture_output=True)
             error = (export.communicate()[1] + replay.stderr).decode().strip()
         same = replay.returncode == 0 or (replay.returncode == 2 and export.returncode != 0)
         ids = self._keep(replay.stdout)
@@ -216,6 +225,7 @@ class Recorder:
                     self._write(kind="report", id=ids[-1], line=line.decode())
                     report = json.loads(line)
                     self._windows[ids[-1]] = report["window"]
+                    self._engines.setdefault(report["window"], report["engine"])
         return ids
 
     def _write(self, **record: object) -> None:

@@ -19,7 +19,7 @@ from history import Json  # noqa: E402
 from hosts import ISOLATE, shell, why_unavailable  # noqa: E402
 from scenario import SCENARIOS  # noqa: E402
 
-for subject in "peer membership change source launch ledger pin limit busy load memory kept zone".split():
+for subject in "peer membership change source launch ledger pin limit busy load memory kept upgrade zone".split():
     importlib.import_module(f"{subject}_faults")
 importlib.import_module("soak")
 

@@ -33,6 +33,7 @@ class Setup:
     options: Sequence[str] = ()  # of `holdup peer`
     hosts: bool = False  # each peer has its own network namespace and file system, and uses TLS
     zones: str = ""  # a letter for each peer
+    program: Callable[[], Path] = lambda: BINARY  # of the release that peers and sources start with
 
 
 class Bed:
@@ -53,7 +54,9 @@ class Bed:
         else:
             first = free_ports(MOST_PEERS * PORTS_PER_PEER)
             self._addresses = [f"127.0.0.1:{first + number * PORTS_PER_PEER}" for number in range(MOST_PEERS)]
-        self.recorder = Recorder(directory / "recording", self._addresses[: setup.peers], self._credentials, JOB)
+        self.recorder = Recorder(
+            directory / "recording", self._addresses[: setup.peers], self._credentials, JOB, setup.program()
+        )
 
     def __enter__(self) -> Bed:
         return self
@@ -65,7 +68,7 @@ class Bed:
     def add_peer(self) -> int:
         number = len(self.peers)
         directory, address = self.directory / f"peer-{number}", self._addresses[number]
-        argv = [*shimmed(Path(f"{directory}.shim")), str(BINARY), "peer", f"--address={address}"]
+        argv = [*shimmed(Path(f"{directory}.shim")), str(self.setup.program()), "peer", f"--address={address}"]
         argv += [f"--dir={directory}", f"--founders={','.join(self._addresses[:3])}", *self.setup.options]
         if self.setup.zones:
             argv.append(f"--zone={self.setup.zones[number]}")
