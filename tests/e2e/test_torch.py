@@ -119,11 +119,13 @@ def test_a_rank_that_stays_away_is_named_with_its_line(shared_cluster: Cluster, 
 
 
 def test_a_restart_is_a_new_generation_and_sigterm_is_no_crash(shared_cluster: Cluster) -> None:
-    """With more ranks, Gloo may read the old ones' addresses from the store, and fail to restart."""
-    arguments = [*on_loopback(1), "--max-restarts=1", *ADAPTER, TRAIN, "ddp"]
-    with Torchrun(arguments, recording("restarts", shared_cluster.address)) as job:
+    """Each attempt has a store of its own, or Gloo may read the old ranks' addresses, and fail to restart."""
+    rendezvous = ["--rdzv-backend=c10d", f"--rdzv-endpoint=127.0.0.1:{free_ports(1)}", "--local-addr=127.0.0.1"]
+    arguments = ["--nproc-per-node=2", *rendezvous, "--max-restarts=1", *ADAPTER, TRAIN, "ddp"]
+    environment = recording("restarts", shared_cluster.address) | {"TORCH_DISABLE_SHARE_RDZV_TCP_STORE": "1"}
+    with Torchrun(arguments, environment) as job:
         first = wait_for_steps(shared_cluster, "restarts")
-        os.kill(job.pid(0), signal.SIGKILL)
+        os.kill(job.pid(1), signal.SIGKILL)
         shared_cluster.wait_for_report(
             "restarts", lambda report: report["generation"] != first["generation"] and report["complete"], START_S
         )
