@@ -168,6 +168,16 @@ def test_a_job_that_finalizes_has_ended_only_if_it_succeeds(bench: Bench, how: s
         assert not last["missing"]
 
 
+def test_a_rank_that_raises_is_missing_while_the_others_go_on(bench: Bench) -> None:
+    script = "import sys; from mpi4py import MPI; 1 / (MPI.COMM_WORLD.rank - 2); sys.stdin.read()"  # rank 0's is open
+    environment = os.environ | SETTINGS | ON_THIS_MACHINE | recording(bench.job, bench.cluster.address)
+    command = ["timeout", "-k", "5", "100", *OPEN_MPI, "-n", "3", PYTHON, "-c", script]
+    with subprocess.Popen(command, env=environment, stdin=subprocess.PIPE):
+        first = bench.cluster.wait_for_report(bench.job, lambda report: any(w.get("ended") for w in report["workers"]))
+        later = bench.cluster.wait_for_report(bench.job, lambda report: report["window"] > first["window"] + 1)
+    assert later["missing"] == [{"worker": 2, "reason": "silent"}]
+
+
 def test_job_runs_without_the_recorder(bench: Bench) -> None:
     alone = Path(shutil.copy(LIBRARY, bench.directory))
     _, said = bench.run(OPEN_MPI, *solver_command(bench, "mpicc.openmpi", "linked"), library=alone)

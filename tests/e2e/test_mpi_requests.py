@@ -60,3 +60,12 @@ def test_a_rank_that_is_stopped_has_not_crashed(bench: Bench) -> None:
     bench.cluster.wait_for_report(
         bench.job, lambda report: any(each.get("terminated") for each in report["missing"]), 30
     )
+
+
+@pytest.mark.parametrize(
+    "how", ["beside", "afterwards", pytest.param("multiple", marks=pytest.mark.xfail(strict=True))]
+)
+def test_polls_beside_another_threads_work_are_not_called_waits(bench: Bench, how: str) -> None:
+    bench.compile("mpicc.openmpi", "funneled.c", "-pthread", "-o", "funneled")
+    bench.run(OPEN_MPI, "./funneled", how)
+    assert any(event["ev"] == "lost" for event in bench.events()) == (how != "afterwards")

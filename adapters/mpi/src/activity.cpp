@@ -21,6 +21,7 @@ void Activity::note_call() {
 
 void Activity::send(Nanos time, const Message& message) {
   if (is_concurrent() && !waiting_ && lead_.sends(time)) polling_.drop();
+  if (waiting()) hidden_work_.went_on_unprompted(time, time - waiting_since_);
   if (message.seq != 0) holdup_send_at(worker_, time, message.peer, message.ch, message.seq);
 }
 
@@ -97,13 +98,17 @@ void Activity::stop_polling(Nanos entered) {
 void Activity::proceed(Nanos entered) {
   if (!polling_.active()) return;
   stop_polling(entered);
-  if (waiting()) run(entered, poll_site_);
+  if (!waiting()) return;
+  hidden_work_.went_on_unprompted(entered, entered - waiting_since_);
+  run(entered, poll_site_);
 }
 
 void Activity::apply(const std::optional<Polling::Stretch>& stretch) {
   if (!stretch) return;
   if (stretch->idle) {
+    const bool is_new = !waiting_ || poll_cause_ != cause_;
     block(stretch->since, poll_site_, poll_cause_);
+    if (is_new && hidden_work_.is_likely(stretch->since)) holdup_lost_at(worker_, stretch->since, 1);
   } else if (waiting_) {
     run(stretch->since, poll_site_);
   }

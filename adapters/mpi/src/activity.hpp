@@ -8,6 +8,7 @@
 #include "call_sites.hpp"
 #include "client/recording/recorder.hpp"
 #include "communicator.hpp"
+#include "hidden_work.hpp"
 #include "lead_thread.hpp"
 #include "open_mpi.hpp"
 #include "polling.hpp"
@@ -91,6 +92,7 @@ class Activity {
   CallSites sites_;
   std::shared_ptr<Communicator> alone_;
   LeadThread lead_;
+  HiddenWork hidden_work_;
 
   bool waiting_ = false;
   Nanos waiting_since_ = 0, waited_ = 0;

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "client/process/job.hpp"
+#include "python.hpp"
 #include "rank.hpp"
 #include "redirect.hpp"
 
@@ -79,6 +80,7 @@ void join(Site site) {
     return;
   }
   if (speaks) std::fprintf(stderr, "holdup: recording %d ranks as job %s\n", size, name.c_str());
+  watch_python();
   recording.rank = new Rank(recording.job, recording.worker);
   record([&](Rank& rank) { rank.activity.run(now(), site); });
 }
@@ -121,7 +123,7 @@ int MPI_Init_thread(int* argc, char*** argv, int required, int* provided) {
 int MPI_Finalize() {
   if (const std::unique_ptr<Rank> rank{recording.rank.exchange(nullptr)}) {
     rank->activity.take_back_worker();
-    holdup_end_in_doubt(recording.job, recording.worker);  // mpi4py finalizes after a traceback too
+    python_has_raised() ? holdup_abandon(recording.worker) : holdup_end_in_doubt(recording.job, recording.worker);
   }
   const int code = PMPI_Finalize();
   renew_doubt();
