@@ -7,6 +7,8 @@ Both come from the project's own records, and **both stay open**.
 I read the plugin for a task that waits for it, and found none. A task's hooks take two monitors that the sampler holds only briefly, and a new thread opens its files under `/proc`.
 Stages' names are sent without waiting, and an executor asks the driver once, as it starts. Nothing was measured again, since the machine had no quiet cores.
 
+A second reading found no such task either. A second try at the benchmark was given up for lack of cores. In its two samples with the plugin, the plugin's threads took 2.3 to 2.5% of a core in the driver, and 1.7 to 1.8% in each executor.
+
 ## PyTorch
 
 The segmentation fault of 2.3.1 on Python 3.12 is inside the store's `compare_set`, by which ranks agree on the launch's name. That call works on 2.4.1 with the same Python, and the adapter stays out of 2.3.

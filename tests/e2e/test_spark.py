@@ -175,6 +175,18 @@ def test_an_application_rests_though_its_listener_missed_events(shared_cluster: 
         assert any(event["ev"] == "lost" for event in wait_for(once_it_rests, "no backlog"))
 
 
+def test_the_driver_learns_what_its_listener_missed(shared_cluster: Cluster, tmp_path: Path) -> None:
+    with Spark(tmp_path, shared_cluster.environment, NEWEST) as spark:
+        spark.submit("deafened", "local-cluster[2,1,1024]", [ROOT / "tests/data/spark/deafened.py"])
+        wait_for(lambda: "hears again\n" in spark.log("deafened"), "the gap to pass", PATIENCE_S)
+        # A dead executor that is still vouched for is listed for good.
+        next_report(shared_cluster, "deafened", lambda report: "dropped" not in str(report["missing"]))
+        next_report(shared_cluster, "deafened", lambda report: report["complete"])
+        events = events_so_far(shared_cluster, "deafened", tmp_path / "trace.jsonl")
+    assert [event["backlog"] for event in events if "backlog" in event][-1] == 3
+    assert any(event.get("op") == "stage without a name" for event in events)
+
+
 @pytest.mark.parametrize("status, how", [(0, "at-once"), (1, "at-once"), (1, "stopped"), (1, "slowly")])
 def test_a_python_program_that_starts_spark_ends_only_if_it_succeeds(
     shared_cluster: Cluster, tmp_path: Path, status: int, how: str

@@ -37,7 +37,7 @@ final class DriverSampler implements Guard.Sampler {
   }
 
   @Override
-  public void sample(boolean endsSlice) throws IOException {
+  public void sample(boolean endsSlice) throws IOException, ReflectiveOperationException {
     timeline.sendOverdue();
     if (endsSlice) {
       queue.checkForGap();

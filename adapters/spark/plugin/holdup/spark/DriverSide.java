@@ -34,7 +34,7 @@ final class DriverSide implements DriverPlugin {
       executors = new Executors(session.job, spark::isStopped);
       session.job.coordinate();
       final ListenerQueue queue = new ListenerQueue(
-          spark.listenerBus(), new Listener(guard, timeline, executors, context.conf().getInt("spark.task.cpus", 1)));
+          spark, new Listener(guard, timeline, executors, context.conf().getInt("spark.task.cpus", 1)));
       guard.keepSampling(new DriverSampler(session.job, timeline, queue));
       passedOn.putAll(settings);
     });

@@ -60,11 +60,13 @@ final class DriverTimeline {
     freeSlots.remove(id);
   }
 
-  synchronized void startAfresh(long missed) {
+  synchronized void startAfresh(long missed, Underway underway) {
     jobs.clear();
     queries = 0;
     stages.clear();
+    stages.putAll(underway.stages);
     stageOfTaskOut.clear();
+    stageOfTaskOut.putAll(underway.stageOfTask);
     freeSlots.putAll(allSlots);
     worker.lost(missed);
     state = null;  // the gap lasts until a run or a wait is recorded
@@ -210,7 +212,7 @@ final class DriverTimeline {
     if (!stageOfTaskOut.isEmpty()) {
       return State.AWAITS_TASKS;
     }
-    if (!jobs.isEmpty()) {
+    if (!jobs.isEmpty() || !stages.isEmpty()) {
       return quiet && !stages.isEmpty() ? State.AWAITS_EXECUTOR : State.SCHEDULES;
     }
     return quiet && queries == 0 ? State.IDLE : State.RUNS_PROGRAM;

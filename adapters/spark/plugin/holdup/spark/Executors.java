@@ -2,7 +2,9 @@ package holdup.spark;
 
 import holdup.Job;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import org.apache.spark.rpc.RpcEndpointRef;
@@ -37,6 +39,10 @@ final class Executors {
       final boolean onPurpose = isStopping.getAsBoolean() || ON_PURPOSE.matcher(reason).find();
       job.dismiss(Numbers.firstSlot(executorId), onPurpose ? Job.Dismissal.STOPPED : Job.Dismissal.LOST);
     }
+  }
+
+  synchronized Set<String> admitted() {
+    return new HashSet<>(inboxes.keySet());
   }
 
   synchronized void announce(int jobId, HashMap<Integer, String> stages) {

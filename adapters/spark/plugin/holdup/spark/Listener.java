@@ -3,8 +3,10 @@ package holdup.spark;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Properties;
+import java.util.Set;
 import org.apache.spark.ExecutorLostFailure;
 import org.apache.spark.Resubmitted$;
+import org.apache.spark.SparkContext;
 import org.apache.spark.Success$;
 import org.apache.spark.scheduler.JobSucceeded$;
 import org.apache.spark.scheduler.SparkListener;
@@ -39,12 +41,16 @@ final class Listener extends SparkListener {
     this.cpusPerTask = cpusPerTask;
   }
 
-  /** Forgets what is under way, after Spark has dropped so many more events. */
-  synchronized void startAfresh(long missed) {
+  /** Spark has dropped so many more events. No other is read meanwhile, so none is undone by older news. */
+  synchronized void startAfresh(long missed, SparkContext spark) throws ReflectiveOperationException {
+    final Set<String> gone = executors.admitted();
+    final Underway underway = new Underway(spark);
+    gone.removeAll(underway.executors);
+    gone.forEach(id -> removeExecutor(id, "unknown"));
     queries.clear();
     jobsOutsideSql.clear();
     actionOfStage.clear();
-    timeline.startAfresh(missed);
+    timeline.startAfresh(missed, underway);
   }
 
   @Override
@@ -54,10 +60,7 @@ final class Listener extends SparkListener {
 
   @Override
   public synchronized void onExecutorRemoved(SparkListenerExecutorRemoved removed) {
-    guard.run(() -> {
-      executors.remove(removed.executorId(), String.valueOf(removed.reason()));
-      timeline.executorRemoved(removed.executorId());
-    });
+    guard.run(() -> removeExecutor(removed.executorId(), String.valueOf(removed.reason())));
   }
 
   @Override
@@ -139,6 +142,11 @@ final class Listener extends SparkListener {
       }
       timeline.queries(end.time(), queries.size());
     }
+  }
+
+  private void removeExecutor(String id, String reason) {
+    executors.remove(id, reason);
+    timeline.executorRemoved(id);
   }
 
   private Query queryOf(Properties properties) {

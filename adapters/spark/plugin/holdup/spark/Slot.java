@@ -16,6 +16,7 @@ import org.apache.spark.executor.TaskMetrics;
  */
 final class Slot {
   private static final long MOST_DATED_BACK_NS = 100_000_000;
+  private static final long NAMED_WITHIN_NS = 1_000_000_000;
 
   final int number;
   private final Session session;
@@ -126,6 +127,9 @@ final class Slot {
   }
 
   synchronized void countRecords() {
+    if (task != null && !recorded && worker.now() - beganAt > NAMED_WITHIN_NS) {
+      recordBeginning(Stage.OTHER);  // Spark may have dropped the event that names it
+    }
     countRecords(worker);
   }
 
