@@ -11,6 +11,8 @@
 
 **Tests.** `Owing.AWorkerIsMissedOnlyIfItHadBegunBeforeTheReportThatHearsOfIt`, and the oracle, which now refuses `missed` for a worker that had not begun.
 
+**What failed.** The field was made optional, so that a stored statement without it still gives `missed`. The library then left it out of first lives too, which the test caught.
+
 **Cost.** One byte for each worker in a statement.
 
 **347** had no single cause that could be traced, since its five seeds tell other stories now, and pass. The modes were searched afresh with [a stricter oracle](358-the-oracles-excuses.md), and [the needless listings that this found](309-422-424-whose-a-vouch-is.md) were fixed.

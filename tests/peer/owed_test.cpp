@@ -42,6 +42,18 @@ TEST_F(Owing, AWorkerIsMissedOnlyIfItHadBegunBeforeTheReportThatHearsOfIt) {
   EXPECT_EQ(amiss_through(6), "1-3: 0 silent; 4: 1 missed from 1");
 }
 
+TEST_F(Owing, SoIsOneThatCameAndWentWhileItsProcessWasCutOff) {
+  Source& pool = launch({"", 0}, {0});
+  at(1.5);
+  cut_off(pool);
+  pool.open(1);
+  at(2.5);
+  pool.end_now(1);
+  at(12.5);
+  reconnect(pool);
+  EXPECT_EQ(amiss_through(8), "1-5: 0 silent; 6: 1 missed from 1");
+}
+
 class FullBuffer : public Lives {
  protected:
   FullBuffer() {

@@ -46,7 +46,7 @@ void Source::change(const Life& life, SliceId slice) {
 }
 
 void Source::open(segment::Key key, Nanos began) {
-  Life life{{key.worker, LifeState::running, began, began}, ++openings_, key.incarnation, slice_at(began)};
+  Life life{{key.worker, LifeState::running, began, began, 0}, ++openings_, key.incarnation, slice_at(began)};
   if (const auto last = latest_.find(key.worker); last != latest_.end())
     life.stated.earlier_windows = std::max<WindowId>(window_at(began) - last->second.stated.first_window(), 0);
   running_[key] = life;
