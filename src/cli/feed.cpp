@@ -49,6 +49,8 @@ struct Options {
   std::string path, job, only, at, delay = "0", acks;
 };
 
+client::Roster& roster_of(holdup_job* job) { return reinterpret_cast<client::Job*>(job)->roster(); }
+
 // The cluster's time, as the first peer to answer gave it.
 class ClusterTime {
  public:
@@ -169,7 +171,7 @@ class Player {
     if (event.kind == traces::kSign) return holdup_vital_at(stage_.job, event.worker, time, event.label, event.value);
     if (event.kind == traces::kFrame) {
       // The C interface takes keys, and a trace has only their counts.
-      reinterpret_cast<client::Job*>(stage_.job)->roster().tell(event.worker, {time, stage_.trace.vitals_in(event)});
+      roster_of(stage_.job).tell(event.worker, {time, stage_.trace.vitals_in(event)});
       return;
     }
     if (event.kind == traces::kClockChange) {
@@ -212,6 +214,7 @@ class Feeder {
         .quiet = 1};
     job_ = holdup_open(&settings);
     if (job_ == nullptr) throw Error(*holdup_error() != '\0' ? holdup_error() : "HOLDUP_DISABLE is set");
+    roster_of(job_).insist();
   }
   ~Feeder() { holdup_close(job_, 0, nullptr); }
 

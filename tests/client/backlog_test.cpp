@@ -53,5 +53,20 @@ TEST(Backlog, OfOneQuietWorkerStaysWithinItsBudget) {
   EXPECT_LE(mallinfo2().uordblks, before + kMiB + kMiB / 20);
 }
 
+TEST(Backlog, OfASourceThatInsistsIsShedOnlyOnceWaitingHasFailed) {
+  test::Scene scene;
+  scene.cluster.place = [](wire::Span& span) { span.shed[1] = {.slices = 7, .raised = 1}; };
+  scene.start_source();
+  scene.courier->insist();
+  scene.run(30);
+  scene.expect_all_acknowledged();
+
+  scene.cluster.open_from = slice_at(scene.world.now()) + 5;
+  scene.run(30);
+  scene.settle();
+  EXPECT_GT(scene.events[Fate::refused], 0);
+  EXPECT_GE(scene.events[Fate::dropped], 14 * test::kEventsPerSlice);
+}
+
 }  // namespace
 }  // namespace holdup::client

@@ -155,7 +155,8 @@ void Courier::tick() {
 
 void Courier::pump() {
   if (turned_away_) backlog_.clear(Fate::refused);
-  backlog_.shed(caller_.directory().shed_of(stream()).slices, [this](const auto& header) { sources_.shed(header); });
+  const int shed = insists_ && !any_refused_ ? 0 : caller_.directory().shed_of(stream()).slices;
+  backlog_.shed(shed, [this](const auto& header) { sources_.shed(header); });
   const bool any_full =
       std::ranges::any_of(caller_.directory().peers(), [](const auto& peer) { return peer.second.wants_offer(); });
   while (std::optional<Blob> watermark = sources_.next_watermark(dispatcher_.open_from(), any_full)) {
@@ -174,6 +175,7 @@ void Courier::pump() {
 
 void Courier::on_settled(const segment::Header& header, Fate fate) {
   sources_.settle(header, fate == Fate::acknowledged);
+  any_refused_ |= fate == Fate::refused && header.events > 0;
   if (fate == Fate::acknowledged) problem_.clear();
   if (fate != Fate::dropped) progress_at_ = loop_.now();
   if (options_.on_settled && !segment::is_envelope(header.key)) options_.on_settled(header, fate);

@@ -60,6 +60,8 @@ class Courier {
   // A vouch must be told to this before `cut_through` passes its time.
   Vouches& vouches() { return sources_.vouches(); }
   void set_budget(std::size_t bytes) { options_.budget_bytes = bytes; }
+  // For a source that can wait: it sends even what its job sheds, until a window is sealed without its events.
+  void insist() { insists_ = true; }
 
   // As it is stated, if it is its worker's latest.
   std::optional<wire::Life> life(segment::Key key) const { return sources_.life(key); }
@@ -102,6 +104,7 @@ class Courier {
   Registrar registrar_;
 
   bool turned_away_ = false;  // for good
+  bool insists_ = false, any_refused_ = false;
   Nanos progress_at_ = loop_.now();
   std::string problem_, notice_;
   Alarm first_tick_, next_tick_{loop_, [this] { tick(); }};

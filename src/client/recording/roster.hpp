@@ -41,6 +41,10 @@ class Roster {
   // From now on none is freed before the roster is, since threads may record into one that the shipper has retired.
   void keep_recorders() { keeping_ = true; }
 
+  // As Courier::insist.
+  void insist() { insists_ = true; }
+  bool insists() const { return insists_; }
+
   Doubts& doubts() { return doubts_; }
   Coordination& coordination() { return coordination_; }
 
@@ -75,7 +79,7 @@ class Roster {
   std::map<std::string_view, segment::OpId> operator_ids_{{"", 0}};
   std::map<const Recorder*, std::shared_ptr<Recorder>> recorders_;
   std::map<WorkerId, Worker*> latest_;  // until it is retired
-  std::atomic<bool> keeping_{false};
+  std::atomic<bool> keeping_{false}, insists_{false};
   std::vector<std::shared_ptr<Recorder>> kept_;
   std::optional<RelayLosses> relay_losses_;  // from the first relay on
   Arrivals arrivals_;
