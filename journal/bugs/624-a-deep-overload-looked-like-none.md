@@ -12,7 +12,7 @@
 
 **What failed.** An earlier attempt made only the first change, and was undone when the script still failed. That change alone passed the script once here, so which of the three a run meets is a matter of chance. The third was found by the test of the second.
 
-**Tests.** `Weight.CountsWhatASilentWorkerFailedToDeliver` was the expected failure. `Overload.ThatLetsNothingInForAWhileDoesNotMakeTheJobSeemLight` fails without either of the other two changes. The script and its control passed with the first two.
+**Tests.** `Weight.CountsWhatASilentWorkerFailedToDeliver` was the expected failure. `Overload.ThatLetsNothingInForAWhileDoesNotMakeTheJobSeemLight` fails without either of the other two changes. The script and its control passed with the first two, and the script with all three.
 Seed 13 of `--fleet --overload` failed with all three, as jobs began to shed after the overload's end. It passed once the fixes of 449 and 721 and the ordering of the simulated links were merged. Which of those it needed was not traced.
 
 **Cost.** A job that really shrinks while it is behind and has a silent worker keeps its old weight until it has caught up or that worker expires. Meanwhile it may shed though it is light.

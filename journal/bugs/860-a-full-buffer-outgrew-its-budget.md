@@ -9,7 +9,8 @@
 | To shrink a segment to a note, the library decoded all its events, for the sake of the gaps and the end. | The events of one slice, at over 40 bytes each. Not with the buffer or the outage. | About 0.4 MB at 80,000 events a second, and 3 MB at 570,000 | It reads the segment's front, its groups of gaps and its last block. |
 | Each waiting slice has an entry in its source's account, and one among the lots that can shrink. | The outage, up to a share of the buffer | A quarter over 1 MiB, for one worker with no events | Each lot is charged 256 bytes more. |
 
-**Tests.** `Backlog.TakesNoMemoryForTheEventsThatItDrops` and `Backlog.OfOneQuietWorkerStaysWithinItsBudget` both fail without the fixes. `cost_to_the_job` is unchanged, and with the first fix alone the job grew by 9.1 MB.
+**Tests.** `Backlog.TakesNoMemoryForTheEventsThatItDrops` and `Backlog.OfOneQuietWorkerStaysWithinItsBudget` both fail without the fixes. `cost_to_the_job` is unchanged, and with the first fix alone the job grew by 9.1 MB, and it passed.
+Its one run with both fixes failed, on cores that it shared with builds and three other clusters. The job made 975,000 events, not 1.5 million, and so never filled its buffer. It slept three times, and grew by 9.3 MB without a drop. Neither was traced, so the margin may be gone on starved cores.
 
 **Cost.** A buffer holds up to two fifths fewer slices of one idle worker. The default still holds over two hours of them.
 
