@@ -29,4 +29,6 @@ The first fix excused all smaller runs that took no longer. A tester, a model, s
 
 The Spark log still has leads on single slots whose one task was long. They are `machine_unsure`.
 None of its reports advised a restart just after this fix. With later changes to the judge and the importer, five do, for an executor whose collector had taken about half of the last twelve seconds.
-They come after its stage has ended, so that advice is stale. This is open.
+They come after its stage has ended, so that advice was stale: a stage's costs outlast it by some steps, and the finding was confirmed only then.
+A restart is now first advised only in a window in which the slow operator ran, and none of the log's reports advises one. `SameWork.ARestartIsNotFirstAdvised*` fails without that.
+It calls the confirmation directly, because four scripted jobs that were meant to show the bug did not.

@@ -13,3 +13,7 @@
 **Cost.** Of 150 jobs of `accuracy --shed 7`, one with a stalled collective is now `slower` and not `stopped`, and one fewer has the wrong machine confirmed.
 
 **Wrong guess.** Freezing each worker's lengths once they exceeded the kept part let one pause of 340 ms hide a fault for good.
+
+**Afterwards.** In that run the ten reports after the shedding were still all-clears, seven of them at 61 to 73% of the usual throughput, because a test of long steps takes that long.
+A job that is slower than it has ever been is now `unknown` while a new suspect gains evidence. The script was not run again.
+`Lapses.AJobThatStaysSlowerWhileItsSuspectIsTested*` failed before that. Without the comparison with the job's worst, healthy jobs with uneven steps were `unknown`, and three existing tests failed.

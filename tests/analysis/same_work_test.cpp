@@ -1,5 +1,7 @@
 // A restart is advised only where the same work takes longer, and only a worker that is not slow is left alone.
 #include "analysis/job_matchers.hpp"
+#include "analysis/judge/cause.hpp"
+#include "analysis/judge/confirmation.hpp"
 #include "analysis/tasks.hpp"
 
 namespace holdup::analysis {
@@ -234,6 +236,25 @@ TEST(SameWork, ARunThatIsBlockedAndThenComputesHasNoSlowCore) {
   for (const Json& report : std::span(all).subspan(35))
     EXPECT_NE(report["verdict"].value("cause", ""), "slow_core") << report["window"];
   EXPECT_EQ(restarts_advised(all), 0);
+}
+
+// A lead has all but been confirmed, and the job loses one more window under it.
+TEST(SameWork, ARestartIsNotFirstAdvisedAfterItsStageHasEnded) {
+  const Finding slow{.culprit{Trouble::slow_worker, 2},
+                     .op = "load",
+                     .evidence{"ns_per_run"},
+                     .cost = kOne,
+                     .cause = Cause::garbage_collection,
+                     .cause_part = kAlike};
+  const Observation seen{.lanes{PathFacts()}};
+  const Past before{.claims{Claim{.culprit = slow.culprit, .lost = kConfirmed - 1}}};
+  for (const int unseen : {0, 1}) {
+    Verdict verdict{.findings{slow}};
+    verdict.next.stages["load"].unseen = unseen;
+    confirm_findings(Case(seen, before), verdict);
+    EXPECT_TRUE(verdict.findings.front().confirmed);
+    EXPECT_EQ(restart_helps(verdict.findings.front(), kLasting), unseen == 0);
+  }
 }
 
 }  // namespace

@@ -179,5 +179,29 @@ TEST(Lapses, AnOutageThatRepeatsIsNoHabit) {
   EXPECT_OPEN_BUG(348, answers(computing(cost).play(95), 92, 94), Not(Contains(StartsWith("fine"))));
 }
 
+// Steps take 2 s, so a test needs many windows to pass.
+TEST(Lapses, AJobThatStaysSlowerWhileItsSuspectIsTestedGetsNoAllClear) {
+  const auto work = [](WorkerId, Nanos now) {
+    const int percent = now > ms(40'000) ? 145 : 100;
+    return std::vector<Piece>{{"forward", ms(7) * percent, 100}, {"backward", ms(13) * percent, 100}};
+  };
+  const auto is_cleared_though_slower = [](const Json& report) {
+    return report["verdict"]["kind"] == "none" && report["health"].value("throughput", 1.0) < 0.8;
+  };
+  const std::vector<Json> all = Ranks{work}.play(70);
+  EXPECT_LE(std::ranges::count_if(std::span(all).subspan(40), is_cleared_though_slower), 2);
+  EXPECT_THAT(answers(all, 10, 40), ElementsAre("fine none"));
+  EXPECT_EQ(all.back()["health"]["state"], "slower");
+}
+
+// Its batches become four times as large, and it gets through as many records as ever.
+TEST(OpenBug, AJobWithLargerBatchesIsSaidToHaveSlowed) {
+  const auto work = [](WorkerId, Nanos now) {
+    const int size = now > ms(20'000) ? 4 : 1;
+    return std::vector<Piece>{{"train", size * ms(100), std::uint64_t{100} * size}};
+  };
+  EXPECT_OPEN_BUG(515, Ranks{work}.play(24).back()["health"].value("throughput", 1.0), testing::Gt(0.8));
+}
+
 }  // namespace
 }  // namespace holdup::analysis

@@ -63,6 +63,12 @@ bool is_one_of_the_crowd(const PassedLeads& passed, const Claim& claim) {
          claim.named < std::min(2 * passed.longest, kLasting);
 }
 
+// Costs outlast their stage by some steps, and the next stage may be slower for reasons of its own.
+bool has_ceased(const Past& next, const Finding& finding) {
+  const auto stage = next.stages.find(finding.op);
+  return finding.evidence.in_thousandths() && stage != next.stages.end() && stage->second.unseen > 0;
+}
+
 // A core that is slow for no measured cause often recovers. So does any machine, where others slow down and recover.
 // The incident may have begun long before, on another machine.
 bool may_pass(const Verdict& verdict, const Finding& finding, const Claim& claim) {
@@ -78,7 +84,7 @@ bool may_pass(const Verdict& verdict, const Finding& finding, const Claim& claim
   const bool is_young = claim.named < kLasting && (finding.cause == Cause::slow_core || others_recover);
   // The job may stay slower for a while after the machine has recovered.
   const bool recovers = &finding == verdict.findings.data() && verdict.fading;
-  return claim.slowness > 0 && (is_young || recovers);
+  return (claim.slowness > 0 && (is_young || recovers)) || (claim.is_confirmed() && !claim.witnessed);
 }
 
 void note_if_passed(const Claim& claim, PassedLeads& passed) {
@@ -114,6 +120,7 @@ void confirm_findings(const Case& now, Verdict& verdict) {
     for (const Claim& before : now.before.claims) {
       if (!is_for(before, finding)) continue;
       claim.lost = std::max(claim.lost, before.lost);
+      claim.witnessed |= before.witnessed;
       claim.named = std::clamp(before.named + 1, claim.named, kLasting);
       if (claim.slowness > 0) claim.slowness = std::max(claim.slowness, before.slowness);
     }
@@ -124,6 +131,7 @@ void confirm_findings(const Case& now, Verdict& verdict) {
       if (is_one_of_the_crowd(passed, claim)) claim.lost = std::min(claim.lost, kConfirmed - 1);
     }
     claim.pieces.resize(std::min(claim.pieces.size(), kPiecesInAClaim));
+    claim.witnessed |= claim.is_confirmed() && !has_ceased(verdict.next, finding);
     finding.may_pass = may_pass(verdict, finding, claim);
     finding.confirmed = claim.is_confirmed() && !finding.guessed;
   };

@@ -72,7 +72,13 @@ bool is_in_doubt(const Case& now, const Verdict& verdict) {
   const bool halved = now.is_flat_out() && symptom.throughput.value_or(kOne) <= kAlike;
   const bool stays_far_below = now.before.job.slow_for > 0 && symptom.below_worst >= kGross &&
                                times(symptom.throughput.value_or(kOne), kGross) <= kOne;
-  return symptom.in_doubt || stays_far_below ||
+  const auto is_half_proven = [](const Track& track) {
+    return !track.accused && track.quiet == 0 && !is_standing(track.finding()) && track.borne_out > 1;
+  };
+  const bool is_being_tested = symptom.below_worst >= kNotable &&
+                               times(symptom.throughput.value_or(kOne), kMarked) <= kOne &&
+                               std::ranges::any_of(verdict.next.tracks, is_half_proven);
+  return symptom.in_doubt || stays_far_below || is_being_tested ||
          (halved && (symptom.is_unheard_of() || verdict.next.harm.throughput <= kAlike));
 }
 

@@ -179,13 +179,14 @@ struct Track {
 struct Claim {
   Culprit culprit;
   std::vector<PieceId> pieces;
-  Ratio lost = 0;      // windows
-  int unnamed = 0;     // windows since it was last a finding
-  int named = 0;       // windows for which it has been one, up to kLasting
-  Ratio slowness = 0;  // its worst, if it is a machine that is slow for no measured cause
+  Ratio lost = 0;          // windows
+  int unnamed = 0;         // windows since it was last a finding
+  int named = 0;           // windows for which it has been one, up to kLasting
+  Ratio slowness = 0;      // its worst, if it is a machine that is slow for no measured cause
+  bool witnessed = false;  // its operator has run in a window in which it was confirmed
 
   bool is_confirmed() const { return lost >= kConfirmed; }
-  MSGPACK_DEFINE(culprit, pieces, lost, unnamed, named, slowness)
+  MSGPACK_DEFINE(culprit, pieces, lost, unnamed, named, slowness, witnessed)
 };
 
 // The slow machines that were leads, and recovered before the job had lost time under them.

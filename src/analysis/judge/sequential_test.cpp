@@ -219,8 +219,12 @@ void weigh(const Case& now, const Symptom& symptom, const std::vector<const Find
   const int span =
       mended || (symptom.unsettled && sum.cause_part >= kExplains) ? 1 : std::min(now.span, recovers ? 2 : now.span);
   // Steps that a suspect has drawn out do not draw out its test, once it has outlasted one of them.
-  const bool outlasts = sum.culprit.is_accused() && !is_standing(sum) && symptom.is_slower() && evidence > 0 &&
-                        track.borne_out >= now.span && now.before.usual_step > 0;
+  // A mild suspect did not draw them out if another culprit is already named.
+  const Incident& named = now.before.incident;
+  const bool draws_out = sum.slowness >= log_of(kGross) || !named.goes_on() || named.standing ||
+                         !named.finding.culprit.is_accused() || named.finding.overlaps(sum);
+  const bool outlasts = draws_out && sum.culprit.is_accused() && !is_standing(sum) && symptom.is_slower() &&
+                        evidence > 0 && track.borne_out >= now.span && now.before.usual_step > 0;
   step_test(outlasts ? std::min(now.step, now.before.usual_step) : now.step, evidence, span,
             sum.culprit.is_accused() || symptom.is_slower() ? kClear : kClear / 2, track.evidence, track.doubt,
             track.accused);

@@ -43,16 +43,18 @@ std::string advice_for_all_machines(const Finding& finding) {
 }
 
 Treatment treatment_of(const Case& now, const Finding& finding, int windows) {
+  constexpr const char* kMayPass = "Such slowness may pass by itself, so restart it only if this lasts.";
   const std::string who = runner_of(now, finding), part = in_percent(finding.cause_part);
   const bool restart = restart_helps(finding, windows);
   if (finding.warming) {
     return {fmt::format("Give {} time: it has been slow since it began, and may still be warming up.", who),
             "A restart would begin that again."};
   }
+  const auto unless_it_may_pass = [&](const std::string& advice) { return finding.may_pass ? kMayPass : advice; };
   switch (finding.cause) {
     case Cause::cpu_contention:
       return {fmt::format("Find what competes with {}: it waited for a core for {} of the time.", who, part),
-              fmt::format("Move {} or its rival.", who)};
+              unless_it_may_pass(fmt::format("Move {} or its rival.", who))};
     case Cause::cpu_quota:
       return {fmt::format("Raise the CPU quota of {}: it was throttled for {} of the time.", who, part), kNoRestart};
     case Cause::slow_core:
@@ -70,10 +72,11 @@ Treatment treatment_of(const Case& now, const Finding& finding, int windows) {
       return {fmt::format("Give {} more memory: it is waiting for pages from disk.", who), kNoRestart};
     case Cause::paused:
       return {fmt::format("Find what stops {}: the whole process stood still for {} of the time.", who, part),
-              "Moving the process may help."};
+              unless_it_may_pass("Moving the process may help.")};
     case Cause::garbage_collection:
-      return {fmt::format("Check the heap of {}: its collector paused it for {} of the time.", who, part),
-              restart ? "A restart helps for a while." : "That is too little for a restart to help."};
+      return {
+          fmt::format("Check the heap of {}: its collector paused it for {} of the time.", who, part),
+          unless_it_may_pass(restart ? "A restart helps for a while." : "That is too little for a restart to help.")};
     case Cause::more_work:
       return {
           fmt::format(
@@ -102,8 +105,7 @@ Treatment treatment_of(const Case& now, const Finding& finding, int windows) {
         return {fmt::format("Check {} for garbage collection, a CPU quota, or a call that blocks.", who)};
       if (restart || (finding.may_pass && finding.evidence.measure == "ns_per_record" && !finding.unlike_work))
         return {fmt::format("Check {}: the same work takes longer there.", who),
-                restart ? fmt::format("If you find nothing, restart {}.", who)
-                        : "Such slowness may pass by itself, so restart it only if this lasts."};
+                restart ? fmt::format("If you find nothing, restart {}.", who) : kMayPass};
       return {
           fmt::format("Check {}. Nothing shows that the machine is at fault: the events cannot tell that from having "
                       "more to do, or "
