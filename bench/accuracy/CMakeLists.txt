@@ -59,6 +59,7 @@ if(NOT HOLDUP_SANITIZE)
   flawless_seed(elastic_job_that_is_scaled_down 62000026 --mixed --tell 50 --elastic)
   flawless_seed(elastic_job_that_has_lost_a_source 62000084 --mixed --tell 50 --elastic)
   flawless_seed(780_pauses_beside_a_slow_collective 97000281 --mixed --tell 50)
+  flawless_seed(785_a_deadlock_is_no_rest 97400129 --mixed --tell 50 --elastic)
   flawless_seed(pauses_between_triggers 36200339 --tasks)
   add_test(NAME accuracy_a_job_that_ends_at_full_speed_has_not_stopped
            COMMAND accuracy --random 1 --first-seed 50000616 --mixed --tell 50)

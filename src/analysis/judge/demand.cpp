@@ -164,9 +164,11 @@ bool is_at_rest(const Case& now) {
 void allow_for_demand(const Case& now, Verdict& verdict) {
   const WorkerFacts* dispatcher = find_dispatcher(now);
   if (dispatcher == nullptr || now.is_blind() || std::ranges::any_of(verdict.findings, is_in_a_machine)) return;
-  const bool rests = is_at_rest(now);
+  const auto is_deadlock = [](const Finding& finding) { return !finding.cycle.empty(); };
+  const bool rests = is_at_rest(now) && std::ranges::none_of(verdict.findings, is_deadlock);
   const bool rests_long = rests && now.seen.waiting_for(*dispatcher) >= longest_pause(now);
-  const bool has_paused = now.seen.waiting_for(*dispatcher) >= std::max(kRateSteps * kWindowLength, now.overdue());
+  const bool has_paused = std::ranges::none_of(verdict.findings, &Finding::certain) &&
+                          now.seen.waiting_for(*dispatcher) >= std::max(kRateSteps * kWindowLength, now.overdue());
   if (rests && !rests_long && (has_paused || may_be_lack_of_work(verdict))) {
     verdict = {.health = Verdict::Health::fine, .next = now.before};
     verdict.next.members = now.members;
