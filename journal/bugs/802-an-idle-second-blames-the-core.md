@@ -8,7 +8,7 @@
 
 **Fix.** A cause is reached by elimination only in a window in which the worker ran the slow operator. Nor is it reached in a long run of a worker that was seen to be blocked, since a run may block in one second and compute in the next. The earlier cause stands meanwhile.
 
-**Tests:** `SameWork.ASecondWithoutWork*` and `SameWork.ARunThatIsBlockedAndThenComputes*`. Both failed before the fix.
+**Tests:** `SameWork.ASecondWithoutWork*` and `SameWork.ARunThatIsBlockedAndThenComputes*`. Both failed before the fix. The script and its control pass.
 
 **Cost:** a worker with long runs that is first blocked and then, in the same accusation, gets a slow core keeps the cause `blocked`.
 An overdue run that computes is still called `stuck` in that second.

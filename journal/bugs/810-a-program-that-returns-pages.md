@@ -10,3 +10,5 @@ If B was short, A was also kept as a possible part of a longer step, and nothing
 **Test:** `Demand.AProgramThatReturns*`, whose three forms all failed before the fix. The script does not always show the bug: it passed in the one run before the fix that was made for this.
 
 **Cost.** After a B of under 8 s there can still be a finding for those eight steps, which is too short to page.
+
+**Still open.** In the one run after this fix the script showed the bug again, in 70 of 70 reports. So the real program has a further cause, which the test lacks.
