@@ -11,6 +11,7 @@
 | after | 38,363 | about 1.04 | 6 | 0 of 44 million |
 
 The first two had not recovered 90 s after the jobs had exited. A run of 600 jobs before the fix recovered after 278 s, with every acknowledged event reported. So no run showed a loss, only reports that did not come.
+After the fix, 300 jobs over TLS on two busy cores got only 2% of their events acknowledged. The cluster went on publishing, reported all of those, and was ready 168 s after the jobs' end.
 
 **Causes.** Repeated analyses were the first guess, and are the smallest part. Counting each peer's reasons for stepping in showed that it mostly took the other for dead.
 
@@ -24,6 +25,6 @@ The first two had not recovered 90 s after the jobs had exited. A run of 600 job
 **Cost.** While most peers' pings take over half a second, a peer that loses power is noticed after up to 10 s and not 2. Pings have one more field.
 
 **Tests.** `RollTest.NobodyIsTakenForDeadWhileAllAnswerEverMoreSlowly`, and `Fleet.GoesOnPublishingWhileEveryCallOutlastsItsUsualTimeout`, `AsksNoQuestionsAboutASliceThatItFailedToFetch` and `AnalysesEachWindowOnceWhenAllPeersAreEquallySlow`.
-The changes were measured only together.
+Each fails without its part of the fix. No test covers the queue for seals, and the changes were measured only together.
 
 **What is left.** A fleet with too little CPU is still late, by up to 71 s in that run, and leaves events unacknowledged. 2,000 jobs were not run.

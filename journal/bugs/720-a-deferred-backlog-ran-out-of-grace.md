@@ -16,3 +16,18 @@ The same draw failed two tests in which the product was right.
 
 - `Placed.OnEitherSideOfAMove*` took window 5 for the last before the move, but the job's hello races with that window's span. It now uses whichever window is the last.
 - `Upkeep.TheFloorRisesToWhat*` tells two empty peers that they have shed. Either may rightly take its windows back before the third raises the floor. They are now paused.
+
+## Two tests that have no margin
+
+`Overload.OfTheAnalysis*` and `Overload.ByAnElasticJob*` demand that over half of the slices are analysed, where the peers have time for two thirds. In twelve runs with shifted seeds the share was 47 to 52%, and six failed.
+Each time that a job has been given too many slices back, it drops to three for about seven windows. Its answers stay in time. **This is not fixed.**
+
+| tried | share | outcome |
+|---|---|---|
+| Quicker steps up to the known limit | 45 to 53% | Four of twelve runs still failed. |
+| Dropping to two thirds | 50 to 55% | All twelve passed, but at three times the capacity an answer took over 10 s. |
+| Dropping by three slices | 48 to 55% | Five of eighteen runs were short, and two had late answers. |
+
+## The seed that stalls
+
+In `simulate --elastic 27` with the extra draw, a process that was dismissed as stopped ran on, 2.4 s late. It got only the short grace of a dismissed process, for good, so all its events were refused. Such a process now gets the whole grace again, and the seed passes with the draw.

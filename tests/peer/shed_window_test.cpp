@@ -1,5 +1,6 @@
 #include "assembler/shed_window.hpp"
 
+#include "analysis/open_bugs.hpp"
 #include "peer/lives_fixture.hpp"
 
 namespace holdup::peer {
@@ -33,6 +34,27 @@ TEST_F(SealedWindow, IsShedThoughOnlyAPeerThatIsNoHolderHasItsSegments) {
   start_peers();
   ASSERT_TRUE(spec);
   EXPECT_EQ(spec->shed_workers.at(0).counted, report(2).events);
+}
+
+using CutSource = Lives;
+
+// Each backlog is delivered at once, so nothing is short of capacity.
+TEST_F(CutSource, ShedsNothingAfterShortCutsAndLongerOnes) {
+  for (auto& [address, peer] : peers) peer.settings.least_shed_weight = 1;
+  kill_peers();
+  start_peers();
+  at(5);
+  const Source& source = launch({"run", 2}, {0});
+  at(20);
+  for (const double length : {1.0, 5.5, 1.0, 5.5, 2.0, 5.5, 5.5}) {
+    cut_off(source);
+    world.run_for(seconds(length));
+    reconnect(source);
+    world.run_for(kSliceLength / 2);
+  }
+  int shed = 0;
+  for (int window = 20; window < 50; ++window) shed += report(window).shed;
+  EXPECT_OPEN_BUG(321, shed, testing::Eq(0));
 }
 
 }  // namespace

@@ -28,6 +28,20 @@ World::Callback cut(Stage& stage, const Links& links) {
   };
 }
 
+World::Callback bar_calls(Stage& stage, const Links& links) {
+  stage.fabric.bars_reject = stage.random.one_in(2);
+  std::string names;
+  for (const auto& [from, to] : links) {
+    stage.fabric.bar_calls(from, to);
+    names += fmt::format(" {}>{}", from, to);
+  }
+  stage.tell("calls {}:{}", stage.fabric.bars_reject ? "are refused" : "time out", names);
+  return [&stage, links, names] {
+    stage.tell("calls go through:{}", names);
+    for (const auto& [from, to] : links) stage.fabric.allow_calls(from, to);
+  };
+}
+
 }  // namespace
 
 Faults::Undo Faults::isolate_one() { return isolate({&any_machine()}); }
@@ -42,7 +56,8 @@ Faults::Undo Faults::isolate(const std::vector<Machine*>& machines) {
       if ((ways & 2U) != 0) links.emplace_back(other, machine->address);
     }
   }
-  return cut(stage_, links);
+  // A rule against outgoing connections leaves them able to answer.
+  return ways == 1 && random_.one_in(2) ? bar_calls(stage_, links) : cut(stage_, links);
 }
 
 Faults::Undo Faults::cut_links() {

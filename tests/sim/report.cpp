@@ -42,6 +42,7 @@ Report::Report(store::Published report, Seal seal, Nanos published_at)
   expired = workers_under(json, "expired");
   missed_from = number_under(json, "missed_from");
   shed = static_cast<int>(number_under(json, "shed_ms") * kMillisecond / kSliceLength);
+  if (std::string_view why; json["unanalysed"].get(why) == simdjson::SUCCESS) unanalysed = why;
   events = number_under(json, "events");
   refused_events = number_under(json, "refused_events");
   for (const simdjson::dom::element worker : json["workers"]) {

@@ -34,7 +34,8 @@ struct Report {
   WindowId missed_from = 0;
   std::uint64_t events = 0, refused_events = 0;
   std::map<WorkerId, std::uint64_t> events_by_worker, dropped_by_worker;
-  int shed = 0;  // slices
+  int shed = 0;            // slices
+  std::string unanalysed;  // why, if it is
 };
 using Reports = std::map<WindowId, Report>;
 

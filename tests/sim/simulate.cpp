@@ -23,15 +23,16 @@ namespace {
 constexpr Nanos kTick = 100 * kMillisecond;
 constexpr Nanos kStagger = 3 * kSecond;  // of a job's processes' starts
 constexpr Nanos kRecoverWithin = 40 * kSecond;
-constexpr Nanos kPromptWithin = 3 * kSecond;  // of a window's close, while one peer at a time fails
-constexpr Nanos kGrace = 6 * kSecond;         // is added to that while a worker could still join
+constexpr Nanos kPromptWithin = 3 * kSecond;     // of a window's close, while one peer at a time fails
+constexpr Nanos kGrace = 6 * kSecond;            // is added to that while a worker could still join
+constexpr Nanos kAnalysedWithin = 10 * kSecond;  // of a window's seal, while the faults are tolerable
 constexpr Nanos kExpiry = 60 * kSecond;
 
 // No report may be evicted, however long the run.
-Machine::Settings settings_for(int pace, bool overloaded) {
+Machine::Settings settings_for(int pace, bool small_jobs_may_shed) {
   Machine::Settings settings;
   settings.reports.bytes *= 1 + pace / 10;
-  if (overloaded) settings.least_shed_weight = 1;
+  if (small_jobs_may_shed) settings.least_shed_weight = 1;
   return settings;
 }
 
@@ -99,6 +100,7 @@ class Run {
     });
     oracle_.check_reports();
     for (const Machine* machine : cluster_.members()) oracle_.check_given_up(*machine);
+    check_analyses();
     early_reader_.check();
     if (lives_only_) oracle_.check_grace();
     return stage_.random.next();
@@ -106,6 +108,9 @@ class Run {
 
  private:
   bool peers_well() const { return launches_only_ || sources_only_; }
+
+  // Whether no more peers fail at once than the cluster tolerates.
+  bool is_tolerable() const { return singly_ || peers_well(); }
 
   void make_elastic() {
     for (Job& job : cluster_.jobs) {
@@ -154,6 +159,19 @@ class Run {
     });
   }
 
+  void check_analyses() {
+    for (const Job& job : cluster_.jobs) {
+      for (const auto& [window, report] : oracle_.reports(job.name)) {
+        require(report.shed == 0 || overloaded_, job.name, window, "promise 5: a job sheds with no overload");
+        require(report.unanalysed == (report.shed == kSlicesPerWindow ? "overload" : ""), job.name, window,
+                "promise 3: a sound window is unanalysed, or a shed one does not say so");
+        require(!is_tolerable() || report.published_at <= report.seal.at + kAnalysedWithin, job.name, window,
+                "no progress: a report came {} ms after its seal",
+                (report.published_at - report.seal.at) / kMillisecond);
+      }
+    }
+  }
+
   void check_undisturbed() {
     for (const Job& job : cluster_.jobs) {
       Nanos due = 0;  // a report that waits holds up those behind it
@@ -196,7 +214,7 @@ class Run {
   const int pace_ =
       !crowded_ && stage_.random.one_in(lives_only_ ? 20 : 100) ? static_cast<int>(stage_.random.between(5, 40)) : 1;
   Cluster cluster_{stage_, !crowded_ && !singly_ && !peers_well() && !lives_only_ && stage_.random.one_in(3),
-                   settings_for(pace_, overloaded_), layout_};
+                   settings_for(pace_, overloaded_ || singly_ || launches_only_), layout_};
   Oracle& oracle_ = cluster_.oracle;
   Faults faults_{cluster_, singly_, pace_};
   Overload overload_{cluster_};
