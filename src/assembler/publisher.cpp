@@ -313,7 +313,9 @@ wire::Task<> Publisher::salvage() {
   const WindowId oldest = std::max(manifest_->spec.earliest, window_ - analysis::kHorizonWindows);
   const auto given_up = [&](const auto& peer) { return peer.second->given_up_through >= oldest; };
   const auto heard_or_given_up = [&](const auto& peer) {
-    return given_up(peer) || peer.second->duty == cluster::Duty::removed || context_.roll.responsive(peer.first);
+    // One that has not read the ledger yet may have a report of this window, from before a restore.
+    return given_up(peer) || peer.second->duty == cluster::Duty::removed ||
+           (context_.roll.responsive(peer.first) && context_.roll.health(peer.first)->following);
   };
   const auto& peers = context_.ledger().peers;
   if (!job || job->head != manifest_->previous || std::ranges::none_of(peers, given_up) ||

@@ -35,13 +35,29 @@ struct Options {
 
 traces::Input read_back(const traces::ScratchFile& file) { return {file.duplicate(), "the exported bundle"}; }
 
+// A bundle has no holes, so it begins after the last. Without one it begins a horizon and a margin above the floor.
+bool begins_after_a_hole(Cluster& cluster, const Json& job, WindowId served) {
+  constexpr WindowId kNearWindows = analysis::kHorizonWindows + 5;
+  for (const Json& state : cluster.status().value("jobs", Json::array())) {
+    if (state.at("job") != job.at("job")) continue;
+    const WindowId floor = state.at("floor").is_null() ? 0 : state.at("floor").get<WindowId>();
+    return served > std::max<WindowId>(floor, job.at("first")) + kNearWindows;
+  }
+  return false;
+}
+
 // What was served lacks of the windows that were asked for and have reports; as lines for stderr.
-std::string left_out(api::Windows asked, const Json& job, api::Windows served) {
+std::string left_out(Cluster& cluster, api::Windows asked, const Json& job, api::Windows served) {
   if (job.at("first").is_null()) return "";
   const api::Windows wanted{std::max<WindowId>(asked.from, job.at("first")),
                             std::min<WindowId>(asked.to, job.at("last"))};
   std::string lines;
-  if (wanted.from < served.from) {
+  if (wanted.from < served.from && begins_after_a_hole(cluster, job, served.from)) {
+    lines += fmt::format(
+        "holdup: the events {} are not in it, as some of them are missing; export a shorter range for the earlier "
+        "ones\n",
+        api::describe({wanted.from, served.from - 1}));
+  } else if (wanted.from < served.from) {
     lines += fmt::format("holdup: the events {} have aged out, and are not in it\n",
                          api::describe({wanted.from, served.from - 1}));
   }
@@ -67,7 +83,7 @@ traces::Input download(const Options& options, std::optional<Shown> shown, std::
   traces::ScratchFile file;
   const api::Windows served =
       download_bundle(cluster, job.at("job"), asked, file, options.refused ? "refused" : "bundle", std::move(shown));
-  if (options.range.given() && !options.refused) warnings = left_out(asked, job, served);
+  if (options.range.given() && !options.refused) warnings = left_out(cluster, asked, job, served);
   return read_back(file);
 }
 

@@ -6,8 +6,9 @@
 
 namespace holdup::holder {
 
-Fencing::Fencing(cluster::Context& context, store::SegmentStore& store, Committer& committer, OpenStreams& streams)
-    : context_(context), store_(store), committer_(committer), streams_(streams) {
+Fencing::Fencing(cluster::Context& context, store::SegmentStore& store, Committer& committer, OpenStreams& streams,
+                 std::function<bool()> is_ahead)
+    : context_(context), store_(store), committer_(committer), streams_(streams), is_ahead_(std::move(is_ahead)) {
   context.router.on<cluster::ListSegments>([this](cluster::ListSegments request) { return list(request); });
 }
 
@@ -34,6 +35,8 @@ wire::Task<std::vector<Blob>> Fencing::envelopes_of(StreamId id, WindowId window
 }
 
 wire::Task<cluster::ListSegments::Reply> Fencing::list(cluster::ListSegments request) {
+  if (is_ahead_() || (request.fence && context_.ledger().revision == 0))
+    throw Error("this peer may have reports that the ledger lacks");
   cluster::ListSegments::Reply reply{.boot = context_.self.boot};
   if (request.fence) {
     OpenStream& stream = streams_[request.stream];

@@ -9,7 +9,9 @@ namespace holdup::holder {
 
 class Fencing {
  public:
-  Fencing(cluster::Context& context, store::SegmentStore& store, Committer& committer, OpenStreams& streams);
+  // It lists nothing while the peer `is_ahead` of a restored ledger, whose windows must not be sealed again.
+  Fencing(cluster::Context& context, store::SegmentStore& store, Committer& committer, OpenStreams& streams,
+          std::function<bool()> is_ahead);
 
  private:
   wire::Task<cluster::ListSegments::Reply> list(cluster::ListSegments request);
@@ -19,6 +21,7 @@ class Fencing {
   store::SegmentStore& store_;
   Committer& committer_;
   OpenStreams& streams_;
+  const std::function<bool()> is_ahead_;
 };
 
 }  // namespace holdup::holder

@@ -14,10 +14,11 @@ namespace holdup::holder {
 
 class Intake {
  public:
-  Intake(cluster::Context& context, store::SegmentStore& store, Committer& committer, Admission::OnWhole on_whole)
+  Intake(cluster::Context& context, store::SegmentStore& store, Committer& committer, Admission::OnWhole on_whole,
+         std::function<bool()> is_ahead)
       : streams_(context, store),
         admission_(context, store, committer, streams_, std::move(on_whole)),
-        fencing_(context, store, committer, streams_),
+        fencing_(context, store, committer, streams_, std::move(is_ahead)),
         grace_(context, store, committer, streams_) {}
 
  private:

@@ -17,6 +17,8 @@ void Disputes::check_ledger() {
     const cluster::Job* job = context_.ledger().job(held.job);
     if (held.last > std::max(job ? job->head : 0, context_.ledger().expired)) ahead_[held.job] = held.last;
   }
+  // A store that is blind settles nothing, and is checked again.
+  carries_ledger_ = !ahead_.empty() && !store_.blind();
   if (!ahead_.empty()) on_dispute_();
 }
 
@@ -45,6 +47,7 @@ wire::Task<> Disputes::carry_ledger_forward() {
   jobs.reserve(ahead_.size());
   for (const auto& [job, last] : ahead_) jobs.push_back(carry_forward(context_, store_, job, last));
   const std::vector<Carried> outcomes = co_await wire::gather(context_.loop, std::move(jobs), kCarriedAtOnce);
+  carries_ledger_ = false;
   // A ledger that is refused takes no more changes from this peer.
   if (std::ranges::count(outcomes, Carried::not_yet) > 0) co_return;
   auto outcome = outcomes.begin();

@@ -184,7 +184,8 @@ struct Node::Impl {
   holder::Exchange exchange{context, segments, committer};
   holder::Answerer answerer{context, exchange};
   holder::Scout scout{context, exchange, answerer};
-  holder::Intake intake{context, segments, committer, std::bind_front(&holder::Scout::note_whole, &scout)};
+  holder::Intake intake{context, segments, committer, std::bind_front(&holder::Scout::note_whole, &scout),
+                        [this] { return archive.carries_ledger(); }};
 
   cluster::Bodies bodies{context, reports};
   assembler::Planner planner;

@@ -63,6 +63,15 @@ def test_an_export_finds_a_forgotten_jobs_pin_and_notices_an_answer_that_ends_ea
             assert subprocess.check_output(command) == whole
 
 
+def test_an_export_tells_a_hole_from_events_that_have_aged_out() -> None:
+    with ScriptedPeer() as peer:
+        for floor, words in ((None, b"are missing"), (NOW - 12, b"have aged out")):
+            peer.bundles = [(ROOT / "tests/data/formats/version-1.bundle").read_bytes()]
+            peer.status["jobs"] = [{"job": JOB, "floor": floor}]
+            command = [str(BINARY), "export", "--cluster", peer.url, f"--from={NOW - 100}", "--out", "-"]
+            assert words in subprocess.run(command, capture_output=True).stderr
+
+
 def test_a_job_whose_reports_have_all_aged_out_is_not_an_empty_one() -> None:
     with ScriptedPeer() as peer:
         peer.job |= {"running": False, "fresh": False, "first": None, "last": None, "aged_out": True}

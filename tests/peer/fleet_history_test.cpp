@@ -1,4 +1,5 @@
 // A fleet's reports outlast give-ups, restores and a job's long rest.
+#include "analysis/open_bugs.hpp"
 #include "peer/fleet_fixture.hpp"
 #include "peer/lineage.hpp"
 
@@ -154,16 +155,39 @@ TEST_F(CopiesInTurn, RestoreEveryReportThatAnyOfThemHas) {
   ASSERT_TRUE(within(60, [&] { return healthy(); }));
   run_again("new");
   stage.world.run_for(15 * kSecond);
+  const WindowId ran_until = window_at(stage.world.now());
+  sources.clear();
+  stage.world.run_for(90 * kSecond);  // the jobs expire, so that no report is on its way
 
   const std::vector<JobState> jobs = peers.at("a").boot()->node.status().jobs;
   ASSERT_EQ(jobs.size(), latest.size());
   for (const JobState& job : jobs) {
-    EXPECT_GT(job.published, window_at(stage.world.now()) - 10) << job.job;
+    EXPECT_GT(job.published, ran_until) << job.job;
     for (const store::Published& report : history_of(job)) {
       if (report.window > latest.at(job.job)) break;
       EXPECT_TRUE(pack(report) == pack(oracle.reports(job.job).at(report.window).published)) << job.job;
     }
   }
+}
+
+TEST_F(CopiesInTurn, AreNotOvertakenWhileTheLastIsSlow) {
+  restart_all();
+  sim::Machine::Boot& last = *peers.at("e").boot();
+  const std::vector<store::ReportStore::Range> held = last.reports.jobs();
+  stage.fabric.cut("e", sim::LedgerServer::kAddress);
+  stage.world.run_for(kSecond);
+  give_up("a");
+  give_up("b");
+  stage.world.run_for(15 * kSecond);
+  last.loop.disk_delay = kSecond / 2;
+  stage.fabric.mend("e", sim::LedgerServer::kAddress);
+  stage.world.run_for(20 * kSecond);
+  last.loop.disk_delay = kMillisecond;
+  ASSERT_TRUE(within(60, [&] { return healthy(); }));
+  const auto is_kept = [&](const store::ReportStore::Range& job) {
+    return pack(last.reports.read(job.job, job.last, 1).at(0)) == pack(oracle.reports(job.job).at(job.last).published);
+  };
+  EXPECT_OPEN_BUG(822, std::ranges::all_of(held, is_kept), true);
 }
 
 TEST_F(CopiesInTurn, ThatStartLateSetAsideWhatWasPublishedAgain) {

@@ -318,6 +318,10 @@ class Upkeep {
       machine->start();
       for (const auto& held : machine->boot()->reports.jobs()) latest[held.job] = std::max(latest[held.job], held.last);
     }
+    // As the manual says. The ledger may name events that were written after their holders' backups.
+    const Machine& oldest = *cluster_.members().front();
+    order_until(peer::Order::give_up, oldest,
+                [&, now = window_at(stage_.world.now())] { return record(oldest).given_up_through >= now; });
     await("Healthy", [&] { return cluster_.healthy(); });
     for (const auto& [job, last] : latest) {
       for (const Machine* machine : cluster_.members()) {
