@@ -13,8 +13,9 @@ constexpr std::uint64_t kPartForLatestPins = 16;  // of a quota
 
 class PinPlanner {
  public:
-  PinPlanner(std::vector<PeerShelf> peers, const cluster::Redundancy& redundancy, bool is_away)
-      : peers_(std::move(peers)), redundancy_(redundancy), is_away_(is_away) {
+  PinPlanner(std::vector<PeerShelf> peers, const cluster::Redundancy& redundancy,
+             const std::vector<std::string>& absent)
+      : peers_(std::move(peers)), redundancy_(redundancy), absent_(absent) {
     PinSizes all, depths;
     for (const PeerShelf& peer : peers_) {
       all.insert(peer.shelf.pins().begin(), peer.shelf.pins().end());
@@ -139,16 +140,26 @@ class PinPlanner {
   bool may_displace(const PinId& id, const PeerShelf& target, Room room) const {
     if (!target.shelf.pins().contains(id)) return false;
     const std::vector<std::string>& keepers = keepers_.at(id);
-    if (room == Room::lesser_spares && !placed_.contains(id)) return keepers.size() > 1;
-    if (std::ssize(keepers) <= redundancy_.copies()) return false;
+    const bool may_be_spare = room == Room::lesser_spares && !placed_.contains(id);
+    if (!may_be_spare && std::ssize(keepers) <= redundancy_.copies()) return false;
     std::vector<std::string> others = keepers;
     std::erase(others, target.peer);
-    return redundancy_.enough(others);
+    return may_be_spare ? outlast_what_may_follow(others) : redundancy_.enough(others);
+  }
+
+  // The absence is one failure. The cluster is still to survive one more if it tolerates two, or the rest of that zone.
+  bool outlast_what_may_follow(const std::vector<std::string>& keepers) const {
+    const auto has_them_all = [&](const std::string& peer) {
+      return redundancy_.in_zone_of(peer, keepers) == std::ssize(keepers);
+    };
+    return std::ssize(keepers) >= redundancy_.tolerate() &&
+           !(redundancy_.zones_bind() && std::ranges::any_of(absent_, has_them_all));
   }
 
   std::vector<PeerShelf> peers_;  // as the plan so far leaves them
   const cluster::Redundancy& redundancy_;
-  const bool is_away_;
+  const std::vector<std::string>& absent_;
+  const bool is_away_ = !absent_.empty();
   std::vector<Pin> ranked_;
   PinSizes later_bytes_;                               // of all jobs' later pins
   std::map<PinId, std::vector<std::string>> keepers_;  // not counting the copies that are only planned
@@ -165,8 +176,8 @@ bool PinCopy::suits(PinShelf shelf) const {
 }
 
 std::vector<PinCopy> plan_pin_copies(std::vector<PeerShelf> peers, const cluster::Redundancy& redundancy,
-                                     bool is_away) {
-  return PinPlanner(std::move(peers), redundancy, is_away).plan();
+                                     const std::vector<std::string>& absent) {
+  return PinPlanner(std::move(peers), redundancy, absent).plan();
 }
 
 std::vector<std::string> keepers_of(const PinId& id, const std::vector<PeerShelf>& peers) {

@@ -4,9 +4,9 @@
 //
 //  1. Free room, and copies of pins that have enough others.
 //  2. While all peers are there, pins that rank after it. The quotas cannot hold those, so they may go for good.
-//  3. While a peer is away, whose copies may yet come back, only *spare* copies of such pins: those that another peer
-//     which is there and stays also has. They get their room back when all peers are there. To keep a reboot cheap,
-//     only the latest pins borrow room, and those that are only on a draining peer.
+//  3. While a peer is absent, whose copies may yet come back, only *spare* copies of such pins: those without which the
+//     pin still survives whatever else the cluster is to survive. They get their room back when all peers are there. To
+//     keep a reboot cheap, only the latest pins borrow room, and those that are only on a draining peer.
 //
 // Quotas of a few pins may have no spare copy. The newest pin and a draining peer's then go on as in 2.
 #pragma once
@@ -29,7 +29,7 @@ struct PinCopy {
 
 // The copies that would put every pin on enough peers that stay, as far as those peers' quotas would keep it.
 std::vector<PinCopy> plan_pin_copies(std::vector<PeerShelf> peers, const cluster::Redundancy& redundancy = {},
-                                     bool is_away = false);
+                                     const std::vector<std::string>& absent = {});
 
 // The peers that stay, and have all of that pin's windows.
 std::vector<std::string> keepers_of(const PinId& id, const std::vector<PeerShelf>& peers);

@@ -336,11 +336,12 @@ bool Pinner::copy_missing(const peer::Status& status, Copying copying, const std
   std::vector<PinCopy> plan = all_listed ? plan_pin_copies(shelves_, status.redundancy) : std::vector<PinCopy>();
   bool doubled = plan.empty();
   // The room on a full disk may come back too.
-  const auto is_there = [](const peer::PeerState& peer) { return peer.live && (!peer.disk_full || peer.draining); };
-  if (std::ranges::all_of(status.peers, is_there)) {
+  const std::vector<std::string> absent = peer::addresses_of(
+      status, [](const peer::PeerState& peer) { return !peer.live || (peer.disk_full && !peer.draining); });
+  if (absent.empty()) {
     if (doubled && all_listed) store_.forget_lent();
   } else {
-    plan = plan_pin_copies(shelves_, status.redundancy, /*is_away=*/true);
+    plan = plan_pin_copies(shelves_, status.redundancy, absent);
     // A drain ends with as many copies as there is room for.
     doubled |= plan.empty() && !shelves_.front().staying;
   }

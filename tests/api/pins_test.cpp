@@ -193,8 +193,9 @@ void put_evicting(PinShelf& shelf, const Pin& pin) {
 
 // As the peers do, each by itself. Returns how many rounds had copies to make.
 int copy_until_done(std::vector<PeerShelf>& peers, int most_rounds, bool is_away = false) {
+  const std::vector<std::string> absent(is_away ? 1 : 0, "absent");
   int rounds = 0;
-  for (std::vector<PinCopy> plan; rounds < most_rounds && !(plan = plan_pin_copies(peers, {}, is_away)).empty();
+  for (std::vector<PinCopy> plan; rounds < most_rounds && !(plan = plan_pin_copies(peers, {}, absent)).empty();
        ++rounds) {
     for (const PinCopy& copy : plan) {
       PeerShelf& target = *std::ranges::find(peers, copy.target, &PeerShelf::peer);
@@ -532,13 +533,25 @@ TEST_F(AgedOut, ADrainOntoFullShelvesEndsBesideADeadPeer) {
 
 TEST(PinCopies, ASpareCopyMakesWayWhileAPeerIsAway) {
   std::vector peers{shelf_of("a", {{1, 1}, {2, 2}}, true, 200), shelf_of("b", {{2, 2}, {3, 3}}, true, 200)};
-  const std::vector<PinCopy> plan = plan_pin_copies(peers, {}, /*is_away=*/true);
+  const std::vector<PinCopy> plan = plan_pin_copies(peers, {}, {"absent"});
   ASSERT_TRUE(plan.size() == 1 && plan[0].pin.id.from == 3 && !plan[0].evicts);
   EXPECT_THAT(plan[0].displaces, ElementsAre(PinId::of("j", {2, 2})));
   peers[1] = shelf_of("b", {{3, 3}, {4, 4}}, true, 200);
   EXPECT_EQ(plan_pin_copies(peers).size(), 2);
-  const std::vector<PinCopy> without_spares = plan_pin_copies(peers, {}, /*is_away=*/true);
+  const std::vector<PinCopy> without_spares = plan_pin_copies(peers, {}, {"absent"});
   EXPECT_TRUE(without_spares.size() == 1 && without_spares[0].pin.id.from == 4) << "only the newest may evict";
+}
+
+TEST(PinCopies, NoneIsSpareThatASecondToleratedFailureWouldNeed) {
+  const std::vector peers{shelf_of("a", {{1, 1}, {2, 2}}, true, 200), shelf_of("b", {{1, 1}, {3, 3}}, true, 200),
+                          shelf_of("c", {{2, 2}}, true, 0), shelf_of("d", {{2, 2}}, true, 0)};
+  const std::vector<std::string> all{"a", "b", "c", "d", "absent"};
+  const cluster::Redundancy::Zones zones{{"a", "x"}, {"b", "y"}, {"absent", "y"}, {"c", "z"}, {"d", "x"}};
+  for (const auto& redundancy : {cluster::Redundancy(2, {}, all), cluster::Redundancy(1, zones, all)}) {
+    const std::vector<PinCopy> plan =
+        plan_pin_copies({peers.begin(), peers.begin() + 2 + redundancy.tolerate()}, redundancy, {"absent"});
+    EXPECT_THAT(plan.at(0).displaces, ElementsAre(PinId::of("j", {2, 2}))) << redundancy.tolerate();
+  }
 }
 
 std::set<PinId> kept_by(const std::vector<PeerShelf>& peers) {
