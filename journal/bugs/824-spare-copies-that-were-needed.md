@@ -6,4 +6,5 @@
 
 **Fix.** As many copies must remain as the cluster tolerates failures, and not all in an absent peer's zone.
 
-**Test.** `PinCopies.NoneIsSpareThatASecondToleratedFailureWouldNeed`, which fails with the old rule.
+**Test.** `PinCopies.NoneIsSpareThatASecondToleratedFailureWouldNeed`.
+It was not run against the old rule. The script passes in both of its forms.
