@@ -61,7 +61,8 @@ class PinPlanner {
     bool drains = false;
     for (PeerShelf& peer : peers_) {
       if (peer.can_give(pin.id)) sources.push_back(&peer);
-      if (peer.staying && !peer.disk_full && pin.bytes <= peer.shelf.budget_bytes()) targets.push_back(&peer);
+      if (peer.staying && !(is_away_ && peer.disk_full) && pin.bytes <= peer.shelf.budget_bytes())
+        targets.push_back(&peer);
       drains |= !peer.staying && peer.shelf.pins().contains(pin.id);
     }
     if (sources.empty() || redundancy_.enough(keepers)) return;

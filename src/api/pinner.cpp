@@ -342,8 +342,9 @@ bool Pinner::copy_missing(const peer::Status& status, Copying copying, const std
     if (doubled && all_listed) store_.forget_lent();
   } else {
     plan = plan_pin_copies(shelves_, status.redundancy, absent);
-    // A drain ends with as many copies as there is room for.
-    doubled |= plan.empty() && !shelves_.front().staying;
+    // A drain ends with as many copies as the quotas have room for, but does not do without one for a full disk.
+    const auto is_full = [](const PeerShelf& each) { return each.staying && each.disk_full; };
+    doubled |= plan.empty() && !shelves_.front().staying && std::ranges::none_of(shelves_, is_full);
   }
   retire_leaving(all_listed, plan);
   const Clock::time_point deadline = Clock::now() + kCopyTurn;

@@ -200,11 +200,13 @@ wire::Task<> Repair::recover() {
 }
 
 wire::Task<> Repair::keep_reviewing() {
-  for (Disks all, staying;;) {
+  for (Disks all, staying, roomy;;) {
     co_await wire::sleep(context_.loop, kCheckEvery);
     const Disks had = std::exchange(all, live_disks(context_));
     const Disks stayed = std::exchange(staying, live_disks(context_, true));
-    if (all != had || staying != stayed) ++lineup_;
+    const Disks had_room = std::exchange(roomy, all);
+    std::erase_if(roomy, [&](const LiveDisk& disk) { return context_.roll.health(disk.peer)->disk_full; });
+    if (all != had || staying != stayed || roomy != had_room) ++lineup_;
     if (!std::ranges::includes(all, had)) lost_at_ = context_.loop.now();
     if (never_had_a_job()) repair_ = {.disks = all, .succeeded = true};
     repair_.review(all);

@@ -554,6 +554,13 @@ TEST(PinCopies, NoneIsSpareThatASecondToleratedFailureWouldNeed) {
   }
 }
 
+TEST(PinCopies, OneIsStillOwedToAFullDisk) {
+  std::vector peers{shelf_of("a", {{1, 1}}, true), shelf_of("b", {}, true)};
+  peers[1].disk_full = true;
+  EXPECT_THAT(planned(peers), ElementsAre("1 to b"));
+  EXPECT_THAT(plan_pin_copies(peers, {}, {"b"}), IsEmpty());
+}
+
 std::set<PinId> kept_by(const std::vector<PeerShelf>& peers) {
   std::set<PinId> ids;
   for (const PeerShelf& peer : peers) {
