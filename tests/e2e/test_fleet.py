@@ -3,6 +3,7 @@
 import json
 import subprocess
 import time
+from collections import Counter
 from pathlib import Path
 
 from local_cluster import BINARY, Cluster, Peer, wait_for
@@ -40,7 +41,7 @@ def test_a_fleet_loses_nothing_as_a_peer_is_lost_and_its_groups_move(tmp_path: P
         wait_for(lambda: cluster.run("status").stdout.startswith("Healthy"), "the groups to move", 120)
         for one in loads:
             recorded = dict(one["recorded"])
-            assert one["acknowledged"] == sum(recorded.values())
+            assert Counter(dict(one["acknowledged"])) == Counter(recorded)
             for peer in cluster.peers:
                 wait_for(lambda: peer.reports(one["job"], max(recorded)), "a job's last report")
             served = [wait_for(lambda: peer.report_lines(one["job"]), "a job's reports") for peer in cluster.peers]
