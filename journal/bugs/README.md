@@ -5,59 +5,54 @@ The testers are models. The README's known issues name the expected failure of e
 
 ## The bugs of 2a8abeb7
 
-These are fixed, each as the file with its number says.
+These are fixed, each as the file with its number says. Bugs from 700 on were found in the work since 2a8abeb7, and 780, 784, 801, 806, 813, 815 to 819, 821, 824 and 825 were caused by it.
 
 | kind | fixed |
 |---|---|
-| Stored data | 306, 401 to 405, 407 to 411, 601 to 608, 622, and most of 301 and 406. 302 was no loss. |
-| Missing workers | 307, 421, 423 and 426. |
-| Peers | 313, 320, 441 to 448, 621, 623, 625 and 626. |
-| Harm to the job | 315, 461 to 464, 466 to 471, and 611 to 617. |
-| Answers | 333, 501, 503 to 514, 516 to 518, and 520. |
-| The page, the chart and the manual | 350 to 352, 531, 532, 535 to 538, and 540. |
+| Stored data | 306, 401 to 405, 407 to 411, 601 to 608, 622, 740, 742 to 745, 815, 823 to 825, and most of 301, 305, 406, 741 and 822. 302 and 304 were no losses. |
+| Missing workers | 307, 310, 421 to 429, 627, 700, 816, and most of 309. 308 and 347 no longer show, but their seeds tell other stories now. |
+| Peers | 313, 320, 441 to 448, 621, 623, 625, 626, 720 to 722, 807, 808, 820, and most of 624 and 628. So is the collapse of 449, 314 and 303, as far as 450 jobs on three cores show. |
+| Harm to the job | 315, 461 to 464, 466 to 471, 611 to 617, 760, 801, 803 to 806, 809, 817 to 819, 821, 860, and most of 465. The timed script of 805 and the scenario of 860 have not passed on the final code, as no quiet cores were free. |
+| Answers | 333, 501 to 514, 516 to 518, 520, 618, 780 to 782, 784, 785, 802, 811, 813, 814 and 840. |
+| The page, the chart and the manual | 350 to 352, 531 to 538, and 540. |
+| Tests | 358, 362, and parts of 359, 360 and 364. |
 
 These are open, the worst of each kind first.
 
 | bug | what is left |
 |---|---|
-| 422, 309, 310 | False `complete`: a reused block, and a replaced process that runs on. [A patch](../unlanded/vouches-by-process.patch.xz) passes the scripts of 422, 310, 424 and 425, but 17 of 300 `--elastic` seeds and 10 of 160 `--lives` seeds fail with it. Three of those list a process that finished before its vouch, and the rest are not traced. It also widens three of the oracle's excuses. |
-| 424, 425, 427 to 429, 308, 347 | Workers are listed wrongly, many vouches stop a job's reports, and a relayed `latest` goes back. |
-| 627 | A shedding elastic job names its new workers under `missed`. A shed segment moves the next watermark's `unacknowledged_from` back, and `note_workers` then marks workers that had not begun. |
-| 304, 305 | One upgrade of 36 jobs gave other reports. `upkeep/upgrade.py jobs=36 seed=1` from 5d27c27 then showed 64 faults on busy cores, the last a `complete` report with 68 events against 94; no control was run. A recovery while the ledger grows is safer, and not proved safe. |
-| 301, 406 | A restore sets aside the reports that are newer than the ledger's backup. With full quotas, an absence can still evict a sixteenth of the pins. Beside a drained peer that is not yet removed, a reboot of 20 s cost 6 of 16: `Pinner::copy_missing` lets every copy evict while any peer is `draining`. |
-| 449, 314, 303 | 2,000 jobs collapse six peers. |
-| 624 | A job that outgrows its link in two steps never sheds. `weight_of` counts only the events that reached the last manifest. |
-| 628 | `feed` drops events when its job sheds, though the manual says that it waits. |
-| 318, 319, 321 to 330 | Late reports and needless shedding. None was looked at again. |
-| 465 | A default SIGTERM in a container reads as a crash. 2a8abeb7 did not have this form, which is the price of 463's fix. |
-| 316, 317 | The adapters' cost is not shown, and the CUDA path has never run. |
-| 331, 332, 334 to 346, 348, 502, 515, 519, 618 | Wrong or late answers. 331, 338, 340, 343, 502 and 515 are mended in part. |
-| 533, 534 | The page just after a relaunch, and its unsteady text. |
-| 539, 354 to 357 | Four of the manual's contradictions need fixes in the product, and the version is still 0.4.0. |
-| 358 to 365 | The checkers' excuses, and the tests that were loosened. A second reader found two more. The census now excuses a report that any one peer has retired, and should need all keepers but one to have done so. `Stopping.BySigtermIsStatedAndStillKills` allows the goodbye to come after the death, and sanitized builds skip it. `Overload::end` lets new requests overtake queued ones, and should send those in order. |
+| 309 | False `complete`: a new coordinator's vouch for a block in which a process still runs is taken to mean that process. By reading, a seal has no bound for the workers of many silent sources. |
+| 301, 822, 406, 305 | A peer that is over 6 s late after a restore sets its later reports aside. About one absence in a hundred costs a pin on full shelves. A backup from the moment of a fourth voter's promotion could lose a write. |
+| 810 | A healthy Spark program still pages (`spark_healthy_program_pages`). A window that holds a little of the new stage probably gives it one lesson, so that `has_run_lately` calls it known. |
+| 783, 343, 344, 348 | False all-clears. |
+| 331, 332, 334 to 342, 345, 346, 515, 519, 812 | Wrong or late answers. No fix of 332, 345 or 346 has been tried. Five traces miss the bar. A rank that polls beside hidden work is now `unknown`, so such a job does not page. |
+| 465 | `raise(SIGTERM)` reads as a crash, which it did not in 2a8abeb7. The way that a stop is told rests on behaviour that Linux does not promise, and has run on one kernel. |
+| 826 | A dismissal as lost that the library ignores still keeps a SIGTERM within 10 s from releasing the other processes (`ignored_dismissal_makes_stop_a_failure`). `note_loss` is called regardless. |
+| 314, 318, 319, 321 to 330, 624, 628, 741 | Late reports and needless shedding. A fleet's drain waits for a full disk. 318, 319 and 322 to 330 were not looked at again. |
+| 316, 317 | Two readings found no defect behind Spark's cost. The CUDA path has never run, as no GPU could be had. |
+| 353 to 357, 539 | The page's shape needs jobs to declare their flows. A slow export can be overtaken, and summaries are outside the disk budgets. Three of the manual's contradictions need fixes in the product. |
+| 359 | Random runs draw no stalled neighbours, no upkeep during an overload and no `stop` statement, and replay from no real bundle. The check of needless shedding leaves out runs whose sources are cut, as it failed `--placed 112` (321). |
+| 360, 361, 363 to 365 | Thirty heavy fault scenarios and the soak have not been played. `Stopping.BySigtermIsStatedAndStillKills` uses `kill` where it used `raise`. `test_backups.py` compares only a prefix of the reports, and `CopiesInTurn.RefuseAnotherHistory*` no longer checks the history after a give-up. |
 
 Fixes for 301, 307 and 313, teams, renewal and a shorter manual had once been written on branches. Those branches were lost, with the record of their last check, so the bugs were fixed afresh.
 
-These are leads that nobody has followed.
+These are leads that nobody has followed to their end.
 
-- One more random draw for each starting peer, which changes only the stories of the seeds, failed `simulate --elastic 27` and five scripted tests. In that seed a source expires every 3 s without end.
-  The tests were `StalledNeighbour.OfTheSameSize*`, `Overload.OfTheAnalysis*`, `Overload.ByAnElasticJob*`, `Placed.OnEitherSideOfAMove*` and `Upkeep.TheFloorRisesToWhat*`. The draw was dropped, so they pass again with nothing mended.
-- After all peers' dates jumped two days ahead, a job had no reports. With TLS, a date over two days behind should fail to connect.
-- Changing all credentials of a fleet once gave six false `complete` reports. That looked like 426, and has not been run since its fix.
-- Two drains did not end in 60 s, one beside a full disk and one with slow syncs. A restart beside a full disk stopped reports for 26 s.
-- `upkeep/restart_lets_small_peer_erase_history` still said that its bug showed in one of two runs, though the history was about what the budget holds.
-- The planner still seats a peer whose disk hangs, a ledger seat may go to a full disk, and an export is renamed without a sync.
-- When a gap in the reports has only aged out, `why` says that the cluster was down. A starting peer does not seem to catch a failed sync.
-- A Java recorder now takes a monitor that a caller of `worker.now()` may hold. The witness's `LD_LIBRARY_PATH` can end with a colon.
-- `accuracy --tasks --elastic --tell 50` is worse than in 2a8abeb7 for seeds 93000061 and 93000102.
-- No new tester has run the fixes of restores, failing disks, Java, Spark, Flink and MPI, nor those of 505, 506, 510 and 520.
-- Repeated `MPI_Iprobe` made a fivefold straggler thousands of times slower, and `MPI_Ibarrier` briefly drew a false `slow_link`.
+- `Overload.OfTheAnalysis*` and `Overload.ByAnElasticJob*` analyse 47 to 52% against a bound of 50%, so other random draws fail them half the time. Three fixes failed.
+- `simulate --overload 720300006` has a report 10.7 s after its seal. `--fleet --chores 740000032` seems to be a false alarm of the census.
+- `test_a_python_program_that_starts_spark_ends_only_if_it_succeeds[0-at-once]` once got no final report, and `test_a_polling_loop_that_gives_up_stops_waiting` once waited too long. Both ran on overloaded cores.
+- With a fleet's ledger members copied last, about a third of the chains of reports broke at a restore. The pins of a history that was set aside stay.
+- A straggler got all-clears just after shedding in three runs of seven, before 814's fix. A relayed list of jobs can still go back.
+- After all peers' dates jumped two days ahead, a job had no reports.
+- A drain with slow syncs did not end in 60 s. `upkeep/restart_lets_small_peer_erase_history` said that its bug showed in one of two runs, though the history was about what the budget holds.
+- A restart by `exec` costs 60 partial reports. Each job handle's two further connections have not been measured with 2,000 jobs.
+- Advice to restart comes later than in 2a8abeb7. Seeds 93000061, 97100013 and 97400014 of `accuracy` are slightly worse.
+- No new tester has run the fixes of 618, 624, 628, 780 to 785, 801 to 814, 820, 822 to 825, 840 or 860.
 
 ## Older open bugs
 
 | bug | what is left | file |
 |---|---|---|
-| new | One elastic seed in 500 fails, mostly with a needless listing. | [elastic jobs](../elastic-jobs.md#seeds-that-fail) |
 | new | One of ten new situations is missed, and a lone hang in a farm takes 32 s to confirm. | [situations](../new-situations.md) |
 | new | Cold executors, stale advice, one-task rounds and run-once stages on the new engines. | [new engines](../verdicts-on-new-engines.md) |
 | new | Five of the oracle's excuses are wider than their reasons. | [the second reading](../second-reading-of-the-known-bugs.md) |
