@@ -32,7 +32,7 @@ These are open, the worst of each kind first.
 | 316, 317 | Two readings found no defect behind Spark's cost. The CUDA path has never run, as no GPU could be had. |
 | 353 to 357, 539 | The page's shape needs jobs to declare their flows. A slow export can be overtaken, and summaries are outside the disk budgets. Three of the manual's contradictions need fixes in the product. |
 | 359 | Random runs draw no stalled neighbours, no upkeep during an overload and no `stop` statement, and replay from no real bundle. The check of needless shedding leaves out runs whose sources are cut, as it failed `--placed 112` (321). |
-| 360, 361, 363 to 365 | Thirty heavy fault scenarios and the soak have not been played. `Stopping.BySigtermIsStatedAndStillKills` uses `kill` where it used `raise`. `test_backups.py` compares only a prefix of the reports, and `CopiesInTurn.RefuseAnotherHistory*` no longer checks the history after a give-up. |
+| 360, 361, 363 to 365 | Thirty heavy fault scenarios and the soak have not been played. `Stopping.BySigtermIsStatedAndStillKills` uses `kill` where it used `raise`. `test_backups.py` compares only a prefix of the reports, and `CopiesInTurn.RefuseAnotherHistory*` no longer checks the history after a give-up. `test_upgrade.py` has lost its check of `given_up`, `process_test.cpp` accepts one will of two, and `test_spark.py` lets a failed driver be reported as ended at first. `Overload::end` now keeps the order, but ends an overload more gently. |
 
 Fixes for 301, 307 and 313, teams, renewal and a shorter manual had once been written on branches. Those branches were lost, with the record of their last check, so the bugs were fixed afresh.
 
