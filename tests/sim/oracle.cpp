@@ -6,7 +6,7 @@
 
 #include "cluster/proposals.hpp"
 #include "sim/invariants.hpp"
-#include "traces/analyzer.hpp"
+#include "sim/replay.hpp"
 
 namespace holdup::sim {
 namespace {
@@ -185,7 +185,7 @@ void Oracle::check_reports() const {
   const Limits limits{kLease, is_hole};
   for (const auto& [name, job] : jobs_) {
     check_invariants(name, job.history, job.reports, limits);
-    check_replay(job);
+    check_replay(job.history, job.reports);
   }
 }
 
@@ -230,22 +230,6 @@ void Oracle::check_grace() const {
               id.first % kSlicesPerWindow);
     }
   }
-}
-
-void Oracle::check_replay(const Job& job) {
-  static traces::Pool pool(1);
-  auto next = job.reports.begin();
-  traces::Analyzer analyzer(pool, [&](const std::string& report) {
-    const store::Published& published = (next++)->second.published;
-    require(report == published.report(), published.job, published.window, "promise 2: a replay gives another report");
-  });
-  for (const auto& [window, report] : job.reports) {
-    analysis::SealedWindow input{report.manifest.spec};
-    for (const History::SegmentId& id : report.analysed)
-      input.slices[id.first % kSlicesPerWindow].push_back(job.history.segments.at(id).sent);
-    analyzer.add(std::move(input));
-  }
-  analyzer.flush();
 }
 
 }  // namespace holdup::sim

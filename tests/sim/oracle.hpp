@@ -60,7 +60,6 @@ class Oracle {
   void observe_report(const store::Published& published);
   bool has_holders(StreamId stream, WindowId window) const;
   static bool has_closed(const Job& job);
-  static void check_replay(const Job& job);
 
   Stage& stage_;
   std::map<std::string, Job> jobs_;
