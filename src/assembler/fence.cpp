@@ -22,13 +22,23 @@ struct Ballot {
   bool carried_by_order() const { return answers + given_up == holders; }
 };
 
+// Whether the holder knows of a segment of the part that it cannot read, and that no other has.
+bool hides_last_copy(const cluster::ListSegments::Reply& holder, StreamId stream, const wire::Span& span,
+                     const FencedPart& part, const Replies& replies) {
+  const Stock stock(part.slice, replies);
+  return std::ranges::any_of(holder.unreadable[part.slice % kSlicesPerWindow], [&](const segment::Key& key) {
+    return span.shard_of(stream, key.worker) == part.shard && !stock.entries().contains(key);
+  });
+}
+
 Ballot ballot(const cluster::Context& context, const cluster::JobRecord& job, const wire::Span& span,
               const FencedPart& part, const Replies& replies) {
   const WindowId window = window_of(part.slice);
   const std::size_t place = part.slice % kSlicesPerWindow;
   int excused = 0;
-  const auto excuse = [&] {
-    return context.open_window() > window + kBlindPatienceWindows && ++excused <= span.tolerate;
+  const auto excuse = [&](const cluster::ListSegments::Reply& holder) {
+    return context.open_window() > window + kBlindPatienceWindows &&
+           !hides_last_copy(holder, job.stream, span, part, replies) && ++excused <= span.tolerate;
   };
   Ballot result{static_cast<int>(part.holders.size()), span.quorum()};
   for (const wire::Seat& seat : part.holders) {
@@ -39,7 +49,7 @@ Ballot ballot(const cluster::Context& context, const cluster::JobRecord& job, co
     if (votes || std::ranges::count(job.vacant, seat) > 0) {
       ++result.answers;
       ++result.votes;
-    } else if (answered && (!found->second.blind[place] || excuse())) {
+    } else if (answered && (!found->second.blind[place] || excuse(found->second))) {
       ++result.answers;
     } else if (context.ledger().gave_up(seat.peer, window)) {
       ++result.given_up;

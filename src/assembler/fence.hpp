@@ -6,7 +6,8 @@
 namespace holdup::assembler {
 
 // A read error may pass, and what it hides may be the last copy. After so long, such holders are taken to have lost
-// their disks. But no more are than the span tolerates, unless an operator says so.
+// their disks. But no more are than the span tolerates, and none that is known to hide a last copy, unless an operator
+// says so.
 inline constexpr WindowId kBlindPatienceWindows = 60;
 
 // Every segment of a window that was, or ever will be, acknowledged; and perhaps some that were not.

@@ -46,16 +46,33 @@ TEST_F(ReadErrors, ThatNeverPassOnOnePeerHoldReportsUpForAMinuteAtMost) {
   EXPECT_EQ(amiss_through(2), "");
 }
 
-TEST_F(Pair, AReadErrorThatHasPassedDoesNotCostAHolderItsVote) {
-  finish_other();
-  at(5);
-  peers.at("a").disk.unreadable = true;
-  for (SliceId slice = first_slice(first + 1); slice < first_slice(first + 2); ++slice)
-    peers.at("a").boot()->segments.read(record().stream, slice, std::array{oracle.history("job").lives.front().key});
+// The same, but peer a has stayed up, and knows which of its segments of window 1 it cannot read.
+class KnownReadErrors : public Pair {
+ protected:
+  KnownReadErrors() {
+    finish_other();
+    at(5);
+    peers.at("a").disk.unreadable = true;
+    for (SliceId slice = first_slice(first + 1); slice < first_slice(first + 2); ++slice)
+      peers.at("a").boot()->segments.read(record().stream, slice, std::array{oracle.history("job").lives.front().key});
+    EXPECT_GT(peers.at("a").boot()->segments.usage().damaged, 0);
+  }
+};
+
+TEST_F(KnownReadErrors, ThatHavePassedDoNotCostAHolderItsVote) {
   peers.at("a").disk.unreadable = false;
-  ASSERT_GT(peers.at("a").boot()->segments.usage().damaged, 0);
   peers.at("b").kill();
   EXPECT_EQ(amiss_through(8), "");
+}
+
+TEST_F(KnownReadErrors, OfALastCopyAreWaitedOutHoweverLongTheyLast) {
+  steady.finish();
+  peers.at("c").kill();
+  peers.at("c").disk.restore({});
+  peers.at("c").start();
+  at(70);
+  peers.at("a").disk.unreadable = false;
+  EXPECT_EQ(amiss_through(2), "");
 }
 
 }  // namespace
