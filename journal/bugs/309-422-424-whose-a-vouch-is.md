@@ -16,7 +16,7 @@ An old dismissal also covered any process that later started in the block with n
 Reusing a block no longer makes a minute of reports wait.
 
 **What cannot be fixed.** A process does not know of its vouch. So a new coordinator's vouch for a block in which a process still runs may mean that process, or one that is unheard, and every statement is the same in both cases.
-The seal takes it to mean the one that runs, and takes that back if the process leaves soon without being dismissed.
+That was too pessimistic: [most such histories do differ](309-vouches-in-doubt.md).
 
 **What failed.** With the first attempt, 27 of 500 `--elastic` seeds failed. Five were [the oracle's mistake about handovers](310-a-replaced-process-that-runs-on.md). Those of the others that were traced had these causes:
 

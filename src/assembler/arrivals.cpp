@@ -102,6 +102,7 @@ struct Assurance {
     }
     for (const cluster::Vouched* vouched : vouching.owed())
       (vouching.dismissal_of(*vouched) != nullptr ? any_leaving : any_owed) = true;
+    any_owed |= vouching.has_fresh_doubt();
   }
 
   bool coordinated = true;

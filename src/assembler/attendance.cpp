@@ -486,6 +486,11 @@ class RollCall {
     return vouching == vouchings_.end() ? nullptr : vouching->second.dismissal_of(handle, worker);
   }
 
+  const wire::Vouch* sure_dismissal_of(std::size_t run, cluster::Handle handle, WorkerId worker) const {
+    const wire::Vouch* dismissed = dismissal_of(run, handle, worker);
+    return dismissed != nullptr && !vouchings_.at(run).is_doubted(handle, worker) ? dismissed : nullptr;
+  }
+
   // Whether the process was stopped on purpose, by its own word or its coordinator's.
   bool was_stopped(const Origin& origin, WorkerId worker) {
     const Run& run = runs()[origin.run];
@@ -567,7 +572,7 @@ class RollCall {
       known.silent_windows = showing.is_heard() || outlived ? 0 : known.silent_windows + (fenced_.deliverable ? 1 : 0);
       if (showing.spoke || outlived) continue;
       const auto is_written_off = [&, &id = id, &showing = showing](WorkerId worker) {
-        const wire::Vouch* dismissed = dismissal_of(showing.run, {id, known.began}, worker);
+        const wire::Vouch* dismissed = sure_dismissal_of(showing.run, {id, known.began}, worker);
         return dismissed != nullptr && listed_until(*dismissed) < end_;
       };
       const bool written_off =
@@ -586,7 +591,7 @@ class RollCall {
   // Whether later windows have to list a source that is out of its run.
   bool is_owed(std::size_t run, SourceId id, const Source& known) const {
     const auto is_dismissed = [&](WorkerId worker) {
-      const wire::Vouch* dismissed = dismissal_of(run, {id, known.began}, worker);
+      const wire::Vouch* dismissed = sure_dismissal_of(run, {id, known.began}, worker);
       return dismissed != nullptr && dismissed->until < end_;
     };
     const bool is_dead = known.died_by != 0 && known.died_by < end_;
@@ -706,6 +711,7 @@ class RollCall {
       Run& run = runs()[i];
       const Owed owed = settle_accounts(run, vouching, fenced_.window, deserted);
       expired_.insert(owed.written_off.begin(), owed.written_off.end());
+      replaced_.insert(owed.in_doubt.begin(), owed.in_doubt.end());
       if (i != current_) {
         replaced_.insert(owed.unheard.begin(), owed.unheard.end());
         continue;

@@ -33,6 +33,10 @@ Owed settle_accounts(cluster::Run& run, const Vouching& vouching, WindowId windo
     owe(vouched->vouch.first, dismissed != nullptr && dismissed->was_stopped(), vouching.ends(*vouched));
     if (!vouched->was_heard()) owed.unheard.insert(vouched->vouch.first);
   }
+  for (const cluster::Vouched* vouched : vouching.in_doubt()) {
+    owed.in_doubt.insert(vouched->vouch.first);
+    if (vouching.ends(*vouched) || deserted) owed.written_off.insert(vouched->vouch.first);
+  }
   if (const auto untracked = run.untracked; untracked && untracked->from < close) {
     owe(untracked->worker, true, untracked->until < close);
     owed.unheard.insert(untracked->worker);

@@ -14,6 +14,7 @@ namespace holdup::assembler {
 struct Owed {
   std::map<WorkerId, bool> unanswered;  // the first workers of vouches, and whether those were all stopped on purpose
   std::set<WorkerId> unheard;           // those of them whose processes no other rule lists
+  std::set<WorkerId> in_doubt;          // the first workers of vouches that may not be meant for those who answer them
   std::set<WorkerId> lost;              // whose latest lives were cut short
   std::set<WorkerId> written_off;       // those of all these that later reports will not list
 };

@@ -12,6 +12,10 @@ using cluster::Vouched;
 constexpr Nanos kStillStands = std::numeric_limits<Nanos>::max();
 // A coordinator dismisses a process within so long of its leaving.
 constexpr Nanos kDismissesWithin = 5 * kSecond;
+// A process that its coordinator released may be finishing its last task, or working for the next coordinator.
+constexpr Nanos kReleaseIsDoubtedFor = 20 * kSecond;
+// The windows that open within so long of a vouch in doubt wait for a new process. Later ones only list it.
+constexpr Nanos kDoubtIsAwaitedFor = 5 * kSecond;
 // A run keeps so many vouches that are written off and whose processes have gone, in case a process starts late.
 constexpr std::size_t kSpentVouchesKept = 1024;
 // It keeps so many of the others. One that is not analysed keeps fewer of each, so that the table fits into the ledger.
@@ -34,6 +38,20 @@ bool was_earlier_user(const Vouched& vouched, Nanos left) {
   return left != 0 && left < vouched.sure_from && !(vouch.is_dismissed() && vouch.until - kDismissesWithin <= left);
 }
 
+bool is_released(const Vouched* vouched) { return vouched->vouch.released; }
+
+// Rule 6, for a process that has the `earlier` vouches. It is 0 if there is no doubt.
+Nanos end_of_doubt(const std::vector<const Vouched*>& earlier, const wire::Vouch& vouch) {
+  Nanos end = 0;
+  for (const Vouched* each : earlier) {
+    const bool is_same_block = each->vouch.first == vouch.first && each->vouch.count == vouch.count;
+    if (!is_same_block || each->vouch.began < vouch.coordinated_from) return kStillStands;
+    end = std::max(end, each->doubted_until);
+  }
+  const bool was_released = !earlier.empty() && is_released(earlier.back()) && end_of(*earlier.back()) <= vouch.began;
+  return std::max(end, was_released ? vouch.began + kReleaseIsDoubtedFor : 0);
+}
+
 }  // namespace
 
 Nanos listed_until(const wire::Vouch& dismissed) {
@@ -54,7 +72,10 @@ Vouching::Vouching(const cluster::Run& run, const cluster::Turnout& turnout, Win
   match(all_, presences);
   std::vector<Vouched> later = all_;
   match(later, turnout.hindsight.newcomers);
-  for (const Vouched& each : later) accounted_.push_back(each.answered || each.has_stand_in);
+  for (const Vouched& each : later) {
+    accounted_.push_back(each.answered || each.has_stand_in);
+    doubted_.push_back(each.doubted_until >= close_);
+  }
 }
 
 void Vouching::learn(const cluster::Run& run, const cluster::Turnout& turnout) {
@@ -68,6 +89,8 @@ void Vouching::learn(const cluster::Run& run, const cluster::Turnout& turnout) {
   for (const wire::Vouch& vouch : turnout.vouches) {
     const Vouched fresh{.vouch = vouch, .written_off = vouch.is_dismissed() && listed_until(vouch) < start_};
     Vouched& each = known.try_emplace(identity(vouch), fresh, true).first->second.first;
+    if (!each.vouch.is_dismissed() && each.written_off)
+      each.written_off = fresh.written_off;  // its coordinator is back
     if (vouch.is_dismissed()) each.vouch = vouch;
     each.orphaned_at = 0;
   }
@@ -94,7 +117,8 @@ std::vector<std::size_t> Vouching::covering(WorkerId worker) const {
 
 // A process that is still running by then counts as one that nobody vouches for.
 bool Vouching::has_lapsed(const Vouched& vouched) const {
-  return vouched.written_off && vouched.vouch.is_dismissed() && vouched.vouch.until + wire::kVouchRemembered <= start_;
+  return vouched.written_off &&
+         (!vouched.vouch.is_dismissed() || vouched.vouch.until + wire::kVouchRemembered <= start_);
 }
 
 std::vector<std::size_t> Vouching::in_force(WorkerId worker) const {
@@ -135,8 +159,8 @@ void Vouching::match(std::vector<Vouched>& vouches, Handle handle, Nanos left, W
   const std::vector<std::size_t> places = covering(worker);
   const bool is_new =
       std::ranges::none_of(places, [&](std::size_t place) { return vouches[place].process.is(handle); });
-  Nanos dismissed_at = kStillStands;  // rule 3
-  Nanos doubted_for = kDismissesWithin;
+  Nanos dismissed_at = kStillStands;    // rule 3
+  std::vector<const Vouched*> earlier;  // rule 6
   for (const std::size_t place : places) {
     Vouched& each = vouches[place];
     const wire::Vouch& vouch = each.vouch;
@@ -147,22 +171,28 @@ void Vouching::match(std::vector<Vouched>& vouches, Handle handle, Nanos left, W
     const bool fits = !had_left && vouch.began < dismissed_at &&
                       !belongs_to_next(places, place, opened, left == 0 ? kStillStands : left);
     const bool was_there = !is_first && opened < vouch.began - wire::kClockError;
-    if (fits && (each.process.source == 0 || (is_new && !was_there && opened < each.sure_from))) {
+    const bool is_likelier = is_new && (!was_there || each.doubted_until != 0) && opened < each.sure_from;
+    if (fits && (each.process.source == 0 || is_likelier)) {
       each.process = handle;
       each.opened = opened;
-      each.sure_from = was_there ? vouch.began + doubted_for : 0;
+      each.doubted_until = was_there ? end_of_doubt(earlier, vouch) : 0;
+      const Nanos soon = std::ranges::any_of(earlier, is_released) ? wire::kVouchRemembered : kDismissesWithin;
+      each.sure_from = was_there ? std::max(vouch.began + soon, each.doubted_until) : 0;
     }
     if (!each.process.is(handle)) {
-      each.has_stand_in |= fits && !each.answered;
+      each.has_stand_in |= fits && !each.answered && (earlier.empty() || !was_there);
       each.answered |= fits && left != 0 && opened >= vouch.began;
     } else if (was_earlier_user(each, left)) {
       each.process = {};
       each.answered = false;
+      each.doubted_until = 0;
     } else {
       each.answered = true;
-      if (vouch.released) doubted_for = wire::kVouchRemembered;
-      if (vouch.is_dismissed() && !vouch.released && each.opened < vouch.until - wire::kClockError)
-        dismissed_at = std::min(dismissed_at, vouch.until);
+      if (left != 0 && each.doubted_until != kStillStands) each.doubted_until = 0;  // it was dismissed as it left
+      const bool was_sent_away = vouch.is_dismissed() && !vouch.released;
+      if (was_sent_away && each.opened >= vouch.until - wire::kClockError) continue;
+      if (was_sent_away) dismissed_at = std::min(dismissed_at, vouch.until);
+      earlier.push_back(&each);
     }
   }
 }
@@ -173,6 +203,25 @@ std::vector<const Vouched*> Vouching::owed() const {
     if (!accounted_[i] && !all_[i].written_off && all_[i].vouch.began < close_) owed.push_back(&all_[i]);
   }
   return owed;
+}
+
+std::vector<const Vouched*> Vouching::in_doubt() const {
+  std::vector<const Vouched*> doubted;
+  for (std::size_t i = 0; i < all_.size(); ++i) {
+    if (accounted_[i] && doubted_[i] && !all_[i].written_off) doubted.push_back(&all_[i]);
+  }
+  return doubted;
+}
+
+bool Vouching::has_fresh_doubt() const {
+  return std::ranges::any_of(in_doubt(),
+                             [this](const Vouched* each) { return start_ < each->vouch.began + kDoubtIsAwaitedFor; });
+}
+
+bool Vouching::is_doubted(Handle handle, WorkerId worker) const {
+  return std::ranges::any_of(covering(worker), [&](std::size_t place) {
+    return all_[place].process.is(handle) && all_[place].doubted_until == kStillStands;
+  });
 }
 
 // A coordinator that has taken over dismisses the process on behalf of the one that is silent.
@@ -223,10 +272,8 @@ void Vouching::note_loss(Handle handle, const std::vector<WorkerId>& workers) {
   }
 }
 
-// A dismissal is kept for rule 3 while its process runs on, or could return and answer for one that is unheard.
+// A vouch is kept for rules 3 and 6 while its process runs on, or could return and answer for one that is unheard.
 bool Vouching::is_forgotten(const Vouched& vouched, bool runs_on) const {
-  if (!vouched.written_off) return false;
-  if (!vouched.vouch.is_dismissed()) return true;
   if (runs_on || !has_lapsed(vouched)) return false;
   const auto is_unheard = [this](std::size_t place) { return !all_[place].answered && !all_[place].written_off; };
   return vouched.answered || vouched.process.source == 0 ||

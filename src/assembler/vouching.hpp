@@ -12,7 +12,11 @@
 //     coordinator's closing does not count, since the next coordinator vouches again for the processes that remain.
 //  4. A process that was in a reused block before the vouch may be the block's earlier user. If it leaves soon and is
 //     not dismissed, the vouch is owed again. If another process soon starts there, the vouch passes to that one.
-//  5. While a vouch's process has expired or been replaced, another process in the block stands in for it.
+//  5. While a vouch's process has expired or been replaced, another in the block stands in for it, unless that one had
+//     an earlier vouch.
+//  6. A vouch is *in doubt* if its process had an earlier one, and the coordinator may well mean another process. It is
+//     then listed in a way that accuses nobody, until a new process takes it. The doubt lasts if the two blocks differ,
+//     or if the coordinator began without knowing of the process. If the process had only been released, it lasts 20 s.
 #pragma once
 
 #include <optional>
@@ -35,6 +39,12 @@ class Vouching {
 
   // Those whose processes the window should have something of, and that have not answered.
   std::vector<const cluster::Vouched*> owed() const;
+  // Those that rule 6 lists in the window.
+  std::vector<const cluster::Vouched*> in_doubt() const;
+  // Whether one of those is so new that its process may be about to be heard.
+  bool has_fresh_doubt() const;
+  // Whether the process with this worker has a vouch in doubt, whose dismissal may therefore be another's.
+  bool is_doubted(cluster::Handle handle, WorkerId worker) const;
   bool covers(WorkerId worker) const { return !in_force(worker).empty(); }
   // The vouch that says that the process has been dismissed, if it has been.
   const wire::Vouch* dismissal_of(const cluster::Vouched& vouched) const;
@@ -69,6 +79,7 @@ class Vouching {
   std::vector<std::uint64_t> reach_;   // for each place, where the blocks up to it end
   std::vector<bool> stated_;           // in this window or an earlier one, and not only in hindsight
   std::vector<bool> accounted_;        // its process has answered, has a stand-in, or began after the window
+  std::vector<bool> doubted_;          // and no process that began after the window has taken it
 };
 
 }  // namespace holdup::assembler

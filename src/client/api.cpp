@@ -225,8 +225,8 @@ int holdup_dismiss(holdup_job* job, uint32_t worker, int reason) {
     if (reason != HOLDUP_STOPPED && reason != HOLDUP_LOST) {
       throw holdup::Error("the reason must be HOLDUP_STOPPED or HOLDUP_LOST");
     }
-    if (reason == HOLDUP_LOST) from(job)->tripwire().note_loss();
-    coordination.dismiss(worker, reason == HOLDUP_LOST ? Dismissal::lost : Dismissal::stopped);
+    const bool stood = coordination.dismiss(worker, reason == HOLDUP_LOST ? Dismissal::lost : Dismissal::stopped);
+    if (stood && reason == HOLDUP_LOST) from(job)->tripwire().note_loss();
   });
 }
 

@@ -26,12 +26,14 @@ struct Vouch {
   Nanos until = 0;           // when it was dismissed
   std::uint32_t serial = 0;  // among its coordinator's. With `first` and `began`, it identifies the vouch
   bool released = false;     // it was dismissed only because its coordinator closed the job
+  // When its coordinator began to coordinate, if that came first. The process is then none that existed by that time.
+  Nanos coordinated_from = 0;
 
   bool covers(WorkerId worker) const { return worker - first < count; }
   bool is_dismissed() const { return dismissal != Dismissal::none; }
   bool was_stopped() const { return dismissal == Dismissal::stopped; }
   bool operator==(const Vouch&) const = default;
-  MSGPACK_DEFINE(first, count, began, dismissal, until, serial, released)
+  MSGPACK_DEFINE(first, count, began, dismissal, until, serial, released, coordinated_from)
 };
 
 // Stands for vouches that were too many to keep. The windows from `from` to `until` list this worker of one of them.

@@ -146,7 +146,8 @@ TEST_F(Attend, AVouchIsOwedAgainIfItsBlocksEarlierUserIsStopped) {
       if (stops) stops(fenced);
     };
   }
-  EXPECT_TRUE(is_complete(3));
+  EXPECT_THAT(at(3).spec.silent, IsEmpty());
+  EXPECT_THAT(at(3).spec.refused, ElementsAre(100));
   EXPECT_THAT(at(7).spec.silent, ElementsAre(100));
 }
 

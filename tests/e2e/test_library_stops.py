@@ -123,6 +123,13 @@ def test_a_coordinators_stop_does_not_hide_a_loss_that_it_had_yet_to_state(share
     assert {each["worker"]: "terminated" in each for each in report["missing"]} == {0: True, 100: False}
 
 
+def test_a_dismissal_that_is_ignored_does_not_keep_a_stop_from_releasing_the_others(shared_cluster: Cluster) -> None:
+    steps = "job.vouch(100); time.sleep(2.4 - time.time() % 1); job.dismiss(200, lost=True)"
+    launched(shared_cluster, "ignored", f"{steps}; {STOP}", [], workers=0)
+    report = shared_cluster.wait_for_report("ignored", lambda report: "terminated" in str(report["missing"]))
+    assert {each["worker"]: "terminated" in each for each in report["missing"]} == {0: True, 100: True}
+
+
 def test_stops_are_told_though_a_peer_stalls_with_them(cluster: Cluster, program: Path) -> None:
     with contextlib.ExitStack() as running:
         jobs = {}

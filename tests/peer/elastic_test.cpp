@@ -1,6 +1,7 @@
 // Jobs that declare no workers, with and without a coordinator, on a simulated cluster.
 #include <gmock/gmock.h>
 
+#include "analysis/open_bugs.hpp"
 #include "peer/lives_fixture.hpp"
 #include "segment/envelope.hpp"
 
@@ -444,6 +445,74 @@ TEST_F(Coordinated, ANewCoordinatorsVouchPassesToAProcessThatStartsAfterIt) {
   at(4.5);
   kill(executor);
   EXPECT_EQ(amiss_through(7), "4: 10 silent, 11 silent, 10 expired, 11 expired");
+}
+
+TEST_F(Coordinated, AProcessThatANewCoordinatorDidNotKnowLeavesItsLaterVouchInDoubt) {
+  at(1.5);
+  kill(driver);
+  Source& successor = launch(run, {0});
+  successor.coordinate();
+  at(70.5);
+  successor.vouch(10, 10);
+  Source& next = launch(run, {12});
+  cut_off(next);
+  at(140.5);
+  reconnect(next);
+  EXPECT_THAT(amiss_through(139), testing::EndsWith("; 70-139: 10 replaced"));
+  EXPECT_LT(longest_wait(90, 139), 0.5);
+  EXPECT_TRUE(report(145).complete);
+}
+
+TEST_F(Coordinated, SoDoesOneThatHadOtherNumbersAndTheNextCoordinatorInheritsTheDoubt) {
+  at(1.5);
+  kill(driver);
+  Source& second = launch(run, {0});
+  second.vouch(11, 10);
+  second.coordinate();
+  cut_off(launch(run, {12}));
+  at(5.5);
+  kill(second);
+  Source& third = launch(run, {0});
+  third.vouch(11, 10);
+  third.coordinate();
+  at(80.5);
+  executor.finish();
+  EXPECT_THAT(amiss_through(83), testing::EndsWith("-79: 11 replaced; 80-83: 11 silent"));
+}
+
+TEST_F(Coordinated, OneThatItsLastCoordinatorReleasedDoesSoForTwentySeconds) {
+  at(1.3);
+  driver.finish();
+  at(2.3);
+  Source& successor = launch(run, {0});
+  successor.vouch(10, 10);
+  successor.coordinate();
+  EXPECT_EQ(amiss_through(30), "2-21: 10 replaced");
+}
+
+TEST_F(Coordinated, AVouchInDoubtIsWaitedForAtFirstAndTheEarlierUserNeverStandsIn) {
+  at(1.3);
+  driver.finish();
+  Source& successor = launch(run, {0});
+  successor.coordinate();
+  at(12.3);
+  successor.vouch(10, 10);
+  at(13.3);
+  Source& next = launch(run, {12}, 3);
+  EXPECT_EQ(amiss_through(16), "");
+  cut_off(next);
+  EXPECT_TRUE(report(90).lists(10));
+}
+
+// Every statement is as in the next story, until the executor finishes there.
+TEST_F(Coordinated, AVouchThatRepeatsAnEarlierOneMayStillMeanAnotherProcess) {
+  at(1.5);
+  kill(driver);
+  Source& successor = launch(run, {0});
+  successor.vouch(10, 10);
+  successor.coordinate();
+  cut_off(launch(run, {12}));
+  EXPECT_OPEN_BUG(309, report(5).complete, testing::IsFalse());
 }
 
 TEST_F(Coordinated, AProcessMayFinishUnderANewCoordinator) {

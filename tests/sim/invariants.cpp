@@ -446,7 +446,7 @@ class Audit {
       if (tenant == nullptr) return false;
       // A process may start after its own dismissal, but not after that of one which had answered.
       const auto had_answered = [&](const Tenancy::Tenant& other) {
-        return other.opened < tenant->opened && tenancy_.is_plainly_meant(other, vouch) &&
+        return other.opened < tenant->opened && tenancy_.is_plainly_meant(other, vouch, window_) &&
                last_closed(*other.process, reports_, window_at(tenant->opened) - 1) >=
                    window_at(std::max(vouch.began, other.opened)) &&
                tenancy_.was_told(vouch, vouch.began, window_at(vouch.began));
@@ -577,7 +577,7 @@ class Audit {
         const Standing& standing = standing_of(tenant.process);
         const bool has_finished = standing.departed && tenancy_.was_told(vouch, vouch.began, *standing.closed);
         return (standing.closed == window_ || has_finished) && tenant.opened < close_of(window_) &&
-               tenancy_.is_plainly_meant(tenant, vouch);
+               tenancy_.is_plainly_meant(tenant, vouch, window_);
       });
     });
   }

@@ -12,6 +12,13 @@ constexpr Nanos kLingersAfterItsCoordinator = 60 * kSecond;
 
 bool was_sent_away(const History::Vouch& vouch) { return vouch.is_dismissed() && !vouch.released; }
 
+// A coordinator first vouches for the processes that exist already, with the blocks that they have.
+bool can_repeat(const History::Vouch& vouch, const History::Vouch& earlier, Nanos slack) {
+  const Nanos took_over = vouch.coordinator->coordinated_from;
+  return vouch.first == earlier.first && vouch.count == earlier.count &&
+         (vouch.began <= took_over || took_over <= earlier.began + slack);
+}
+
 }  // namespace
 
 WindowId last_closed(const History::Process& process, const Reports& reports, WindowId through) {
@@ -53,6 +60,14 @@ bool Tenancy::was_told(const History::Vouch& vouch, Nanos time, WindowId window)
          (report == reports_.end() || !report->second.manifest.spec.given_up);
 }
 
+bool Tenancy::is_known_user(const Tenant& tenant, const History::Vouch& vouch, Nanos time) const {
+  const WindowId before = window_at(time) - 1;
+  return &tenant == &tenants_of(vouch).front() && is_plainly_meant(tenant, vouch, before) &&
+         (!vouch.is_dismissed() || tenant.opened < vouch.until - 2 * kClocksAgreeWithin) &&
+         tenant.opened < time - 2 * kClocksAgreeWithin && was_told(vouch, vouch.began, before) &&
+         last_closed(*tenant.process, reports_, before) == before;
+}
+
 bool Tenancy::may_be_meant(const Tenant& tenant, const History::Vouch& vouch, WindowId window) const {
   const bool had_left = window_at(tenant.left) < window_at(vouch.began - kSliceLength);
   if (had_left) return false;
@@ -75,11 +90,12 @@ bool Tenancy::may_be_meant(const Tenant& tenant, const History::Vouch& vouch, Wi
         (other.coordinator == vouch.coordinator || was_told(other, other.until, window_at(vouch.began))) &&
         std::ranges::none_of(tenants_of(other), is_rival))
       return false;
+    if (!can_repeat(vouch, other, kClocksAgreeWithin) && is_known_user(*there, other, vouch.began)) return false;
   }
   return true;
 }
 
-bool Tenancy::is_plainly_meant(const Tenant& tenant, const History::Vouch& vouch) const {
+bool Tenancy::is_plainly_meant(const Tenant& tenant, const History::Vouch& vouch, WindowId window) const {
   if (tenant.left <= vouch.began) return false;
   bool is_later = false;
   for (const History::Vouch& other : history_.vouches) {
@@ -98,7 +114,10 @@ bool Tenancy::is_plainly_meant(const Tenant& tenant, const History::Vouch& vouch
     if (was_sent_away(other) && there->opened < other.until && other.until <= vouch.began) return false;
     const bool left_soon =
         tenant.left < vouch.began + (other.released ? kLingersAfterItsCoordinator : kDismissedWithin);
-    if (tenant.opened < vouch.began && left_soon) return false;
+    if (tenant.opened >= vouch.began) continue;
+    const bool may_be_stopping = other.released && window_start(window) < vouch.began + kLingersAfterItsCoordinator;
+    const bool was_its_user = !was_sent_away(other) || there->opened < other.until;
+    if (left_soon || may_be_stopping || (was_its_user && !can_repeat(vouch, other, -kClocksAgreeWithin))) return false;
   }
   return true;
 }

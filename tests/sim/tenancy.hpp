@@ -27,11 +27,14 @@ class Tenancy {
   // False if what the coordinators have stated by that window shows that the vouch is for another process.
   bool may_be_meant(const Tenant& tenant, const History::Vouch& vouch, WindowId window) const;
   // True if nothing that anybody could state suggests that.
-  bool is_plainly_meant(const Tenant& tenant, const History::Vouch& vouch) const;
+  bool is_plainly_meant(const Tenant& tenant, const History::Vouch& vouch, WindowId window) const;
   // Whether a coordinator's statement that was filed by that window tells of what it did at that time.
   bool was_told(const History::Vouch& vouch, Nanos time, WindowId window) const;
 
  private:
+  // Whether the cluster knew at that time that the vouch was this process's, and that the process ran.
+  bool is_known_user(const Tenant& tenant, const History::Vouch& vouch, Nanos time) const;
+
   const History& history_;
   const Reports& reports_;
   std::map<const History::Vouch*, std::vector<Tenant>> tenants_;

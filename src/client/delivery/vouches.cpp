@@ -13,6 +13,7 @@ void Vouches::coordinate(Nanos from) {
 
 void Vouches::vouch(WorkerId first, std::uint32_t count, Nanos at) {
   standing_[first] = {.first = first, .count = count, .began = at, .serial = ++made_};
+  if (coordinating_ && sure_from_ < at) standing_[first].coordinated_from = sure_from_;
 }
 
 void Vouches::dismiss(WorkerId first, wire::Dismissal dismissal, Nanos at) {
@@ -56,11 +57,11 @@ void Vouches::move_by(Nanos step) {
   sure_from_ += step;
   acknowledged_until_ += step;
   if (untracked_) untracked_ = {untracked_->worker, untracked_->from + step, untracked_->until + step};
-  for (auto& [first, vouch] : standing_) vouch.began += step;
-  for (wire::Vouch& vouch : dismissed_) {
-    vouch.began += step;
-    vouch.until += step;
-  }
+  const auto shift = [step](wire::Vouch& vouch) {
+    for (Nanos* time : {&vouch.began, &vouch.until, &vouch.coordinated_from}) *time += *time == 0 ? 0 : step;
+  };
+  for (auto& [first, vouch] : standing_) shift(vouch);
+  std::ranges::for_each(dismissed_, shift);
 }
 
 }  // namespace holdup::client

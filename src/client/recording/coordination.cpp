@@ -34,13 +34,14 @@ void Coordination::vouch(WorkerId first, std::uint32_t count) {
   calls_.vouches.push_back(standing_[first] = {first, count, clock_.now()});
 }
 
-void Coordination::dismiss(WorkerId worker, wire::Dismissal dismissal) {
+bool Coordination::dismiss(WorkerId worker, wire::Dismissal dismissal) {
   require_allowed();
   const std::scoped_lock lock(mutex_);
   const auto found = wire::find_block(standing_, worker);
-  if (found == standing_.end()) return;
+  if (found == standing_.end()) return false;
   calls_.vouches.push_back({.first = found->first, .dismissal = dismissal, .until = clock_.now()});
   standing_.erase(found);
+  return true;
 }
 
 Coordination::Calls Coordination::take() {
