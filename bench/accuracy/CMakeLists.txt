@@ -38,6 +38,9 @@ if(NOT HOLDUP_SANITIZE)
              --interludes --tell 50)
   never_says(784_a_mild_worker_beside_a_slow_link "wrong-machine" --random 1 --first-seed 97100086 --tasks --elastic
              --tell 50)
+  never_says(783_a_lull_hides_no_fault "false-none|work standing" --random 1 --first-seed 99000057 --interludes --tell 50)
+  add_test(NAME accuracy_961_no_stop_beside_the_usual_throughput
+           COMMAND accuracy --random 1 --first-seed 99030012 --everyday --tell 50)
   # Until window 10, only one of the worker's links has carried a message and its answer.
   never_says(36_clock_step "[12][0-9] (wrong|silent|stale)|from=4|1[0-8] [a-z]+ +none" /b26f683c)
   never_says(abandoned_link_is_no_hot_key "wrong-machine|confirmed cause" --random 1 --mixed --first-seed 45001089)
@@ -106,7 +109,7 @@ if(NOT HOLDUP_SANITIZE)
   endfunction()
   open_bug(67_quick "wrong from" /w4,)
   open_bug(331_first_noisy_host "needless restart advised" --random 1 --first-seed 81001252 --mixed --tell 50)
-  open_bug(783_a_lull_in_the_input_hides_a_fault "false-none from" --random 1 --first-seed 98000039 --interludes --tell 50)
+  open_bug(960_a_millisecond_more_of_latency "false-none from" --random 1 --first-seed 98000039 --interludes --tell 50)
   open_bug(340_advice_outlasts_its_fault "stale from" --random 1 --first-seed 93000061 --tasks --elastic --tell 50)
   open_bug(334_a_noisy_machine_hides_a_fault "no lead in time" --random 1 --first-seed 97000214 --mixed --tell 50)
   open_bug(337_a_fault_is_missed_while_shedding "no lead in time" --random 1 --first-seed 97500025 --shed 7 --tell 50)

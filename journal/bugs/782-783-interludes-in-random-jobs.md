@@ -12,6 +12,6 @@ This is the first run, `--random 120 --first-seed 98000000 --interludes --tell 5
 | `long-checkpoints` | 38 | 697 | 98.0% | 9 | 0 | 108 of 2,211 | 12 |
 
 - **782, fixed.** A confirmed fault went out of sight with the events, and that was taken for its passing. When it showed again it was the job's habit, and the job was `fine`. A first stop whose end is not seen is now forgotten. Test: `accuracy_782_*`, whose seed had 16 such owed windows.
-- **783, open.** The lulls of `batches` are `starved`, and a fault loses its evidence in each, so some windows of the next batch are all-clears. Test: `accuracy_open_783_*`.
+- **783, [fixed later](783-343-348-all-clears-without-evidence.md).** The lulls of `batches` are `starved`, and a fault loses its evidence in each, so some windows of the next batch are all-clears.
 - Most false findings of `long-checkpoints` are the job's first checkpoint, which is what is left of 510.
 - Most misses of `blind-spell` were the grammar's. A simulated worker that has stopped records nothing more, so its events stayed lost and `unknown` was right. That element now has only faults that slow a job. In one of those jobs, though, the workers that took over from the unseen one were called `skew`, and that was not mended.

@@ -25,7 +25,8 @@ bool HarmClock::add(const Summary& report) {
 
   if (is_harmed) {
     add_harmed(1);
-  } else if (report.kind != "unknown" || report.health.state == "fine" || report.is_terminated) {
+  } else if ((report.kind != "unknown" && !report.health.may_be_routine) || report.health.state == "fine" ||
+             report.is_terminated) {
     add_good(1);
   }
   return is_harmed;

@@ -19,8 +19,13 @@ Health health_of(simdjson::dom::element report) {
     double value = 0;
     return health[name].get(value) == simdjson::SUCCESS ? static_cast<float>(value) : -1;
   };
-  return {std::string(health["state"].get_string().value()), number("throughput"), number("latency"),
-          number("since_output_ms"), health["keeps_up"].error() == simdjson::SUCCESS};
+  const auto has = [&](const char* name) { return health[name].error() == simdjson::SUCCESS; };
+  return {std::string(health["state"].get_string().value()),
+          number("throughput"),
+          number("latency"),
+          number("since_output_ms"),
+          has("keeps_up"),
+          has("may_be_routine")};
 }
 
 // If no worker runs, and some are silent: whether all of those were told to stop. A worker that the job

@@ -33,9 +33,10 @@ struct Health {
   std::string state;                                          // empty before engine 4
   float throughput = -1, latency = -1, since_output_ms = -1;  // negative if the report has none
   bool keeps_up = false;                                      // it is slower, but does all that it is given
+  bool may_be_routine = false;                                // its stop may be a first checkpoint
 
   bool is_bad() const { return state == "slower" || state == "stopped"; }
-  MSGPACK_DEFINE(state, throughput, latency, since_output_ms, keeps_up)
+  MSGPACK_DEFINE(state, throughput, latency, since_output_ms, keeps_up, may_be_routine)
 };
 
 struct OperatorFigures {
@@ -83,7 +84,7 @@ struct Summary {
   // Whether the job has lost time in this window. A finding counts only where the report's health cannot say. A job
   // that keeps up though a whole stage has become dearer, as after a deploy, is not harmed.
   bool is_harmed() const {
-    if (is_terminated || (health.keeps_up && kind == "slow_operator")) return false;
+    if (is_terminated || health.may_be_routine || (health.keeps_up && kind == "slow_operator")) return false;
     return health.is_bad() || is_silent || kind == "restarting" || (health.state != "fine" && has_fault() && !is_lead);
   }
   // Whether the job is down after a failure.

@@ -1,7 +1,6 @@
 // What a source's backlog tells: whether the job has less to do, or fails to do it.
 #include "analysis/job_matchers.hpp"
 #include "analysis/numbers.hpp"
-#include "analysis/open_bugs.hpp"
 
 namespace holdup::analysis {
 namespace {
@@ -110,7 +109,13 @@ TEST(NoBacklog, ASlowFetchGetsNoAllClear) {
 
 TEST(NoBacklog, AFetchThatLosesAQuarterOfTheInputIsNotFine) {
   const Json last = Reading{.fetch = Reading::from(ms(1), ms(13)), .tells_backlog = false}.play(30).back();
-  EXPECT_OPEN_BUG(344, last["health"]["state"], Not("fine"));
+  EXPECT_THAT(last["health"]["state"], Not("fine"));
+}
+
+TEST(NoBacklog, InputThatHasAlwaysWaveredByAQuarterIsFine) {
+  const auto gap = [](WorkerId, Nanos now) { return now / ms(2000) % 2 == 1 || now > ms(20'000) ? ms(13) : ms(10); };
+  for (const Json& report : Reading{.gap = gap, .tells_backlog = false}.play(30))
+    EXPECT_EQ(report["health"]["state"], "fine");
 }
 
 TEST(NoBacklog, ASlowFetchThatHasBecomeUsualIsNotSaidToKeepUpWithItsInput) {

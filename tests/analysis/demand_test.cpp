@@ -15,8 +15,9 @@ std::vector<Json> on_demand(const std::vector<Submission>& submissions, int wind
   Script script = Tasks().write(0);
   for (WorkerId id = 0; id <= 4; ++id) script.wait(id, 0);
   int round = 0;
+  Nanos now = 0;
   for (const auto& [from, until, tasks] : submissions) {
-    Nanos now = from * kSecond + 1;
+    now = std::max(now, from * kSecond) + 1;
     if (tells_backlog) script[0].vitals[now].backlog = tasks.partitions;
     if (from == until) continue;  // it is never given out
     while (now < until * kSecond) now = tasks.write_round(script, round++, now);
@@ -113,6 +114,16 @@ TEST(Demand, AProgramThatReturnsIsNotHeldToThePaceOfTheOneBetween) {
   for (const int between : {4, 6, 12}) {
     const std::vector<Json> all = on_demand({{0, 15, slow}, {16, 16 + between, quick}, {17 + between, 60, slow}}, 60);
     EXPECT_THAT(answers(all, 34), kWell) << between;
+  }
+}
+
+// Only the second query counts its results, so the job's rate of results is that query's alone.
+TEST(Demand, AProgramThatReturnsIsNotHeldToAMeasureThatItNeverHad) {
+  const Tasks slow{.workers = 2, .partitions = 2, .usual = ms(500), .planning = ms(20)};
+  const Tasks quick{.workers = 2, .partitions = 4, .usual = ms(15), .op = "sum", .planning = ms(100), .rows = 1000};
+  for (const int between : {4, 7}) {
+    const std::vector<Json> all = on_demand({{0, 25, slow}, {25, 25 + between, quick}, {25 + between, 60, slow}}, 60);
+    EXPECT_THAT(answers(all, 29 + between), kWell) << between;
   }
 }
 

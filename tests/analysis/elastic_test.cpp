@@ -281,7 +281,16 @@ TEST(Elastic, WorkersThatKeepDyingAreRestarting) {
   Pool pool{with(7, 1, {.until = ms(8350), .lost = true})};
   for (Nanos from = ms(9000); from < ms(40'000); from += ms(6000))
     pool.stays.push_back({.from = from, .until = from + ms(5350), .lost = true});
-  EXPECT_OPEN_BUG(343, answers(reports(pool.cut(36)), 30), Contains(HasSubstr("restarting")));
+  pool.stays.push_back({.from = ms(45'000)});
+  const std::vector<Json> all = pool.play(66);
+  EXPECT_THAT(answers(all, 24, 48), testing::Each(HasSubstr("restarting")));
+  EXPECT_THAT(answers(all, 62), ElementsAre("fine none"));
+}
+
+TEST(Elastic, WorkersThatAreKilledAndNotReplacedAreNotRestarting) {
+  Pool pool{std::vector<Stay>(8)};
+  for (const int second : {8, 14, 20, 26}) pool.stays.push_back({.until = second * kSecond, .lost = true});
+  EXPECT_THAT(answers(pool.play(34), 0), Not(Contains(HasSubstr("restarting"))));
 }
 
 }  // namespace

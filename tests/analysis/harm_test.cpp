@@ -195,7 +195,7 @@ TEST(Usual, AHarmThatLengthensTheStepsOutlastsARestart) {
   const auto loaded = [](Nanos from) {
     return Ranks{[=](WorkerId, Nanos now) {
       const int load = now < from ? 1 : 5;
-      return std::vector<Piece>{{"compute", ms(300) * load, 100U * load}};
+      return std::vector<Piece>{{"read", ms(1), 100}, {"compute", ms(300) * load, 100U * load}};
     }};
   };
   const std::string before = report_bytes(loaded(ms(20'000)).write(40).cut(40)).back();

@@ -127,5 +127,28 @@ TEST(Shed, StepsThatAreNeverSeenWholeDoNotGetShorter) {
               ElementsAre("slower slow_worker 2"));
 }
 
+TEST(Shed, AStragglerThatBeganMeanwhileGetsNoAllClearAfterwards) {
+  for (const auto& [step, slices] : {std::pair(ms(40), 10), {ms(900), 10}, {ms(2000), 7}, {ms(4000), 10}}) {
+    const auto work = [step](WorkerId id, Nanos now) {
+      const int percent = id == 2 && now > ms(40'000) ? 160 : 100;
+      return std::vector<jobs::Piece>{{"forward", step / 300 * percent, 100}, {"backward", step / 150 * percent, 100}};
+    };
+    const std::vector<SealedWindow> whole = jobs::Ranks{work, 4}.write(80).cut(80);
+    std::vector<SealedWindow> windows = shed_from(35, slices, whole);
+    std::copy(whole.begin() + 60, whole.end(), windows.begin() + 60);
+    const std::vector<Json> all = reports(windows);
+    EXPECT_THAT(jobs::answers(all, 35), testing::Each(testing::Not(testing::StartsWith("fine")))) << step;
+    EXPECT_THAT(jobs::answers(all, 75), ElementsAre("slower slow_worker 2")) << step;
+  }
+}
+
+TEST(Shed, StepsOfSeveralRunsAreNotCountedInWhatIsKept) {
+  const auto work = [](WorkerId, Nanos) {
+    return std::vector<jobs::Piece>{{"forward", ms(400) / 3, 100}, {"backward", ms(800) / 3, 100}};
+  };
+  for (const Json& report : reports(shed_from(35, 7, jobs::Ranks{work, 4}.write(60).cut(60))))
+    EXPECT_GT(report["health"].value("throughput", 1.0), 0.8);
+}
+
 }  // namespace
 }  // namespace holdup::analysis

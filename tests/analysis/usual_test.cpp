@@ -145,9 +145,37 @@ TEST(OpenBug, ASmallLossWithNoSuspectBecomesTheUsual) {
   EXPECT_OPEN_BUG(343, computing(cost).play(70).back()["health"]["throughput"].get<double>(), testing::Lt(0.95));
 }
 
+bool may_page(const Json& report) {
+  const Json& health = report["health"];
+  return health["state"] != "fine" && !health.contains("may_be_routine");
+}
+
+TEST(Interlude, AJobsFirstCheckpointDoesNotPage) {
+  EXPECT_EQ(std::ranges::count_if(with_chore(ms(20'000), checkpoint, steady_cost).play(30), may_page), 0);
+}
+
+TEST(Interlude, AFirstCheckpointPagesOnceItOutlastsTheJobsPast) {
+  const auto chore = [](WorkerId, Nanos) { return std::vector<Piece>{{"save", kForGood}}; };
+  const std::vector<Json> all = with_chore(ms(70'000), chore, steady_cost).play(146);
+  EXPECT_THAT(answers(all, 71), ElementsAre("stopped slow_operator save"));
+  EXPECT_TRUE(std::ranges::none_of(std::span(all).first(138), may_page));
+  EXPECT_TRUE(std::ranges::all_of(std::span(all).subspan(142), may_page));
+}
+
 TEST(OpenBug, AJobsFirstCheckpointIsAStop) {
   EXPECT_OPEN_BUG(510, answers(with_chore(ms(20'000), checkpoint, steady_cost).play(30), 0),
                   Not(Contains(StartsWith("stopped"))));
+}
+
+TEST(Interlude, AJobMayHaveSeveralThatComeAtTheirOwnTimes) {
+  const auto work = [](WorkerId, Nanos now) {
+    if (now > kSecond && now % ms(20'000) < ms(60)) return std::vector<Piece>{{"evaluate", ms(4000)}};
+    if (now > kSecond && now % ms(33'000) < ms(60)) return std::vector<Piece>{{"save", ms(5000)}};
+    return std::vector<Piece>{{"compute", ms(40), 100}};
+  };
+  const std::vector<Json> all = Ranks{work, 4}.play(90);
+  EXPECT_EQ(std::ranges::count_if(all, may_page), 0);
+  EXPECT_THAT(answers(all, 39), Each(StartsWith("fine")));
 }
 
 // Rank 3 ends cleanly, and its next life begins 1.5 s later, while the others wait for it.
@@ -176,7 +204,7 @@ TEST(Lapses, ARankThatKeepsLeavingAndReturningIsRestartingFromItsThirdReturn) {
 // All ranks stand in their usual operator for 5 s, every 30 s.
 TEST(Lapses, AnOutageThatRepeatsIsNoHabit) {
   const auto cost = [](WorkerId, Nanos now) { return now > ms(1000) && now % ms(30'000) < ms(60) ? ms(5000) : ms(40); };
-  EXPECT_OPEN_BUG(348, answers(computing(cost).play(95), 92, 94), Not(Contains(StartsWith("fine"))));
+  EXPECT_THAT(answers(computing(cost).play(95), 92, 94), ElementsAre("unknown slow_operator compute"));
 }
 
 // Steps take 2 s, so a test needs many windows to pass.
@@ -194,13 +222,53 @@ TEST(Lapses, AJobThatStaysSlowerWhileItsSuspectIsTestedGetsNoAllClear) {
   EXPECT_EQ(all.back()["health"]["state"], "slower");
 }
 
-// Its batches become four times as large, and it gets through as many records as ever.
-TEST(OpenBug, AJobWithLargerBatchesIsSaidToHaveSlowed) {
+// Its batches become four times as large, and it gets through as many records as ever, until a fault.
+TEST(Batches, LargerOnesAreNoHarmAndHideNone) {
   const auto work = [](WorkerId, Nanos now) {
     const int size = now > ms(20'000) ? 4 : 1;
-    return std::vector<Piece>{{"train", size * ms(100), std::uint64_t{100} * size}};
+    return std::vector<Piece>{{"train", size * ms(now > ms(60'000) ? 200 : 100), std::uint64_t{100} * size}};
   };
-  EXPECT_OPEN_BUG(515, Ranks{work}.play(24).back()["health"].value("throughput", 1.0), testing::Gt(0.8));
+  const std::vector<Json> all = Ranks{work}.play(75);
+  EXPECT_GT(all[23]["health"]["throughput"], 0.8);
+  EXPECT_THAT(answers(all, 0, 60), ElementsAre("fine none"));
+  EXPECT_THAT(answers(all, 66), ElementsAre("slower slow_operator train"));
+}
+
+// Input comes for 6 s, and then only trickles for 3 s, or for good from `dry_from` on.
+std::vector<Json> with_lulls(const Cost& cost, Nanos dry_from = kForGood) {
+  constexpr int kWindows = 70;
+  Script script(4);
+  for (WorkerId id = 0; id < 4; ++id) script.wait(id, 0);
+  for (Nanos now = ms(1); now < kWindows * kSecond;
+       now += now % ms(9000) < ms(6000) && now < dry_from ? ms(20) : ms(300)) {
+    script.run(0, now, "read", 300);
+    for (WorkerId id = 1; id < 4; ++id) {
+      const Nanos begun = now + ms(1) + kHop, done = begun + cost(id, now) + id;
+      script.message(0, now + ms(1), id, begun);
+      script.run(id, begun, "score", 100);
+      script.output(id, done, 100, done - now);
+      script.wait(id, done);
+    }
+    script.wait(0, now + ms(1));
+  }
+  return reports(script, kWindows);
+}
+
+Nanos light_cost(WorkerId /*id*/, Nanos /*now*/) { return ms(5); }
+
+TEST(Lulls, ThatAreTheJobsHabitAreFineUntilOneLasts) {
+  const std::vector<Json> all = with_lulls(light_cost, ms(51'000));
+  EXPECT_THAT(answers(all, 12, 55), ElementsAre("fine none"));
+  EXPECT_THAT(answers(all, 60), Each(Not(StartsWith("fine"))));
+}
+
+TEST(Lulls, GiveAFaultNoAllClear) {
+  const auto one = [](WorkerId id, Nanos now) { return id == 2 && now > ms(28'000) ? ms(15) : ms(5); };
+  EXPECT_THAT(answers(with_lulls(one), 31), ElementsAre("slower slow_worker 2", "unknown slow_worker 2"));
+  const auto all = [](WorkerId, Nanos now) { return now > ms(28'000) && now < ms(52'000) ? ms(15) : ms(5); };
+  const std::vector<Json> passing = with_lulls(all);
+  EXPECT_THAT(answers(passing, 31, 52), ElementsAre("slower slow_operator score", "unknown slow_operator score"));
+  EXPECT_THAT(answers(passing, 57), ElementsAre("fine none"));
 }
 
 }  // namespace

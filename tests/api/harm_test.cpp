@@ -6,7 +6,7 @@ namespace {
 
 // A letter a window: '.' fine, 'x' a fault whose wording and identifier change every time, 'h' slower with no finding,
 // 's' a standing finding, '?' unknown, '_' every worker silent, 't' every worker terminated, 'r' restarting, 'f' failed
-// and down, 'w' finished with a worker that was written off, and ' ' none, between generations.
+// and down, 'w' finished with a worker that was written off, 'c' a first checkpoint, and ' ' none, between generations.
 IncidentLog log_of(const std::string& story) {
   IncidentLog log;
   int generation = 1;
@@ -22,6 +22,10 @@ IncidentLog log_of(const std::string& story) {
     if (letter == 'w') more["state"]["written_off"] = {{0, 9}};
     if (letter == '_' || letter == 'w')
       more.update({{"events", 0}, {"missing", {{{"worker", 0}, {"reason", "silent"}}}}});
+    if (letter == 'c') {
+      verdict = {{"kind", "slow_operator"}, {"incident", "c"}};
+      more["health"] = {{"state", "stopped"}, {"may_be_routine", true}};
+    }
     if (letter == 't') {
       verdict = {{"kind", "silent_worker"}, {"incident", "t"}};
       state = "stopped";
@@ -43,6 +47,10 @@ std::string run_of(std::size_t count, const std::string& part) {
   std::string story;
   while (count-- > 0) story += part;
   return story;
+}
+
+TEST(HarmClock, AFirstCheckpointNeitherAddsToASpellNorEndsIt) {
+  EXPECT_EQ(harmed(run_of(10, "x") + run_of(90, "c")), 10);
 }
 
 TEST(HarmClock, AJobThatCarriedOnWithoutAWorkerIsNotHarmedOnceItHasFinished) {

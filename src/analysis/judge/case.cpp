@@ -44,8 +44,14 @@ bool driver_withholds(const Case& now) {
 // Where a step does not fit in what was kept of a window, its long runs and waits are never seen whole.
 bool shows_habits(const Observation& seen, const Past& past) { return !past.stopped && seen.covers(past.usual_step); }
 
+// Workers in lock step may have several runs between two exchanges.
 Nanos usual_step_of(const Case& now) {
-  return now.before.harmed && now.before.usual_step > 0 ? std::min(now.before.usual_step, now.step) : now.step;
+  std::vector<Nanos> exchanges;
+  for (const Member& member : now.members) {
+    if (member.entries.known) exchanges.push_back(scale(kWindowLength, kOne, member.usual_sent));
+  }
+  const bool is_drawn_out = now.before.harmed && now.before.usual_step > 0;
+  return std::max(is_drawn_out ? std::min(now.before.usual_step, now.step) : now.step, median(std::move(exchanges)));
 }
 
 }  // namespace
@@ -77,9 +83,14 @@ Case::Case(const Observation& observation, const Past& past)
   withholds = driver_withholds(*this);
 }
 
-bool Case::shows_speed() const { return seen.covers(kStepsForSpeed * usual_step_of(*this)); }
+bool Case::shows_speed() const { return seen.spec.shed == 0 || seen.covers(kStepsForSpeed * usual_step_of(*this)); }
 
-bool Case::shows_loads() const { return seen.covers(kStepsForLoads * usual_step_of(*this)); }
+bool Case::shows_loads() const { return seen.spec.shed == 0 || seen.covers(kStepsForLoads * usual_step_of(*this)); }
+
+bool Case::is_rare(const std::string& op) const {
+  const auto stage = before.stages.find(op);
+  return stage == before.stages.end() || kManyRuns * stage->second.lessons < before.lessons;
+}
 
 bool Case::accuses(const Culprit& culprit) const {
   return std::ranges::any_of(before.tracks,

@@ -65,6 +65,8 @@ struct Case {
   // One worker has run alone so far, as a driver does before its first task.
   bool is_preparing() const;
   bool has_past() const { return before.lessons >= kLeastPast * windows_in(before.usual_step); }
+  // It runs in few of the job's ordinary windows, if in any.
+  bool is_rare(const std::string& op) const;
   // Whether a fault that the job had before it started again is not yet known to be over.
   bool carries_a_fault() const {
     const Incident& incident = before.incident;

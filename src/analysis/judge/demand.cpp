@@ -52,20 +52,39 @@ bool has_other_work(const Case& now, const Past& next) {
   return now.has_past() && 2 * fresh > all && 2 * ceased > usual;
 }
 
-// A stage that was kept from earlier work has come back at its usual cost. It was no part of a longer step, since the
-// work on which the job's pace was learnt has not come again.
-bool has_earlier_work(const Case& now, const Past& next) {
-  Nanos returned = 0, all = 0;
-  bool has_lapsed = false;
-  for (const auto& [op, stage] : next.stages) {
-    const bool is_earlier = stage.lessons > now.before.lessons + 1;
-    has_lapsed |= !is_earlier && 2 * stage.lessons > now.before.lessons && stage.unseen >= kLearning * now.span;
+// A measure may be first taken long after the job began, as when only one of its queries counts its results.
+void note_new_pace(Verdict& verdict) {
+  const auto is_new = [&](const auto& series) {
+    return series.second.trusted <= 1 && verdict.symptom.measures.contains(series.first);
+  };
+  if (std::ranges::none_of(verdict.next.job.series, is_new)) return;
+  for (auto& [op, stage] : verdict.next.stages) stage.earlier_lessons = stage.lessons;
+}
+
+// In how many of the windows that make up the job's usual pace it ran.
+int part_in_the_pace(const Case& now, const Stage& stage) {
+  return std::min(stage.lessons - stage.earlier_lessons, kMemory * now.span - stage.unseen);
+}
+
+// The job is slower, but the stages on which its pace was learnt have ceased. Most of the work is in others that hardly
+// ran then, and those cost what they did in an earlier turn, if they had one.
+bool has_left_its_pace(const Case& now, const Verdict& verdict) {
+  if (!verdict.symptom.is_slower() || std::ranges::any_of(verdict.findings, &Finding::certain)) return false;
+  int ceased = 0;
+  for (const auto& [op, stage] : verdict.next.stages)
+    ceased = std::max(ceased, stage.unseen > now.span ? part_in_the_pace(now, stage) : 0);
+  Nanos other = 0, all = 0;
+  for (const auto& [op, stage] : verdict.next.stages) {
     if (stage.unseen > 0 || only_dispatches(now, stage)) continue;
     const Like like(stage);
+    const bool is_as_ever = stage.lessons < kRateSteps ? split_op(op).system.empty()
+                                                       : like.cost.typical <= times(stage.usual_cost, kMarked);
+    // A window at either end of the other work holds some of both.
+    const bool hardly_ran = ceased > 0 && kRateSteps * (part_in_the_pace(now, stage) - 2) < ceased;
     all += like.busy;
-    returned += is_earlier && like.cost.typical <= times(stage.usual_cost, kNotable) ? like.busy : 0;
+    other += is_as_ever && hardly_ran ? like.busy : 0;
   }
-  return has_lapsed && 2 * returned > all;
+  return 2 * other > all;
 }
 
 // What a machine is seen to suffer does not depend on the work.
@@ -163,7 +182,9 @@ bool is_at_rest(const Case& now) {
 
 void allow_for_demand(const Case& now, Verdict& verdict) {
   const WorkerFacts* dispatcher = find_dispatcher(now);
-  if (dispatcher == nullptr || now.is_blind() || std::ranges::any_of(verdict.findings, is_in_a_machine)) return;
+  if (dispatcher == nullptr) return;
+  note_new_pace(verdict);
+  if (now.is_blind() || std::ranges::any_of(verdict.findings, is_in_a_machine)) return;
   const auto is_deadlock = [](const Finding& finding) { return !finding.cycle.empty(); };
   const bool rests = is_at_rest(now) && std::ranges::none_of(verdict.findings, is_deadlock);
   const bool rests_long = rests && now.seen.waiting_for(*dispatcher) >= longest_pause(now);
@@ -175,7 +196,7 @@ void allow_for_demand(const Case& now, Verdict& verdict) {
     verdict.next.arrears = now.arrears;
   } else if (rests_long) {
     verdict = {.health = Verdict::Health::fine, .next = begin_again(now)};
-  } else if (has_other_work(now, verdict.next) || has_earlier_work(now, verdict.next)) {
+  } else if (has_other_work(now, verdict.next) || has_left_its_pace(now, verdict)) {
     Past next = begin_again(now);
     keep_recent_stages(now, verdict.next, next);
     verdict = with_slow_machines(now, std::move(verdict), std::move(next));

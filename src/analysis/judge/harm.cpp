@@ -1,6 +1,7 @@
 #include "analysis/judge/harm.hpp"
 
 #include "analysis/judge/confirmation.hpp"
+#include "analysis/judge/phases.hpp"
 #include "analysis/judge/scale.hpp"
 #include "analysis/judge/sequential_test.hpp"
 #include "analysis/window/fetches.hpp"
@@ -56,11 +57,24 @@ bool is_without_progress(const Case& now) {
          });
 }
 
+// A fault may have begun while the job was out of sight. It takes some steps to show, and more to be named.
+void follow_sight(const Case& now, Verdict& verdict) {
+  StallPast& past = verdict.next.stall;
+  if (now.has_past() && (now.seen.spec.shed > 0 || now.mostly_missing())) return lose_sight(verdict.next);
+  if (past.unseen == 0) return;
+  const Nanos step = std::max({now.step, now.before.usual_step, now.longest_running});
+  const bool is_measured = ++past.seen >= std::min(past.unseen, windows_in(kRateSteps * step));
+  const bool does_well = verdict.symptom.harm && !is_suspicious(verdict.symptom, verdict.next);
+  if ((is_measured && does_well) || past.seen > kTrustAfter * windows_in(step)) past.unseen = past.seen = 0;
+}
+
 // Its figures would speak against an all-clear, though they may be chance.
 bool is_in_doubt(const Case& now, const Verdict& verdict) {
   const Symptom& symptom = verdict.symptom;
   if (std::ranges::none_of(now.members, &Member::is_alive)) return false;
-  if (verdict.next.supply.has_fallen() || verdict.may_fall_behind) return true;
+  if (verdict.next.supply.has_fallen() || verdict.may_fall_behind || verdict.has_run_dry ||
+      verdict.next.stall.unseen > 0)
+    return true;
   // With no past, a stop cannot be called a harm. While a run goes on, it may only be a step that is longer than so
   // far.
   if (symptom.stopped && !now.has_past() && now.longest_running < kPatience) return true;
@@ -94,9 +108,7 @@ Verdict::Health health_of(const Case& now, const Verdict& verdict) {
   }
   const Finding& finding = verdict.findings.front();
   if (verdict.in_recess) return verdict.hides_a_fault() ? unknown : fine;
-  // It may be another phase of the job.
-  const Trouble kind = finding.culprit.kind;
-  if (finding.guessed && (kind == Trouble::slow_operator || kind == Trouble::unexplained)) return unknown;
+  if (may_be_other_work(finding)) return unknown;
   if (finding.certain && symptom.throughput.value_or(0) < kFlatOut &&
       std::ranges::none_of(now.members, [](const Member& m) { return m.is_live() && m.is_whole(); }))
     return stopped;
@@ -217,8 +229,14 @@ Finding as_unexplained(const Past& next, const Symptom& symptom) {
   return finding;
 }
 
+void lose_sight(Past& next) {
+  next.stall.unseen = std::min(next.stall.unseen, kMostLessons) + 1;
+  next.stall.seen = 0;
+}
+
 void assess_health(const Case& now, Verdict& verdict) {
   const Symptom& symptom = verdict.symptom;
+  follow_sight(now, verdict);
   verdict.health = health_of(now, verdict);
   settle_figures(now, verdict);
   verdict.catches_up = is_catching_up(verdict);

@@ -15,6 +15,9 @@ void test_harm(const Case& now, const Symptom& symptom, Past& next);
 // The finding for a harm that nothing accounts for.
 Finding as_unexplained(const Past& next, const Symptom& symptom);
 
+// For a window that says too little of the job. The next all-clear then needs some steps of evidence.
+void lose_sight(Past& next);
+
 // Sets `health`, `loss`, `keeps_up` and `catches_up` in a verdict that is otherwise whole.
 void assess_health(const Case& now, Verdict& verdict);
 

@@ -77,8 +77,11 @@ void follow_incident(const Case& now, Verdict& verdict) {
   const bool is_other = finding.culprit.is_accused() &&
                         finding.culprit.in_network() != incident.finding.culprit.in_network() &&
                         incident.finding.culprit.is_accused();
+  // A habit that has just passed does not make the next finding one.
+  const bool was_a_recess = incident.finding.certain || incident.finding.evidence.measure == "burst_ms";
   const bool newly_harmed = incident.standing && !is_standing(finding) &&
-                            (is_other || verdict.symptom.is_slower() || finding.certain || verdict.falls_behind);
+                            (is_other || (was_a_recess && incident.calm > 0) || verdict.symptom.is_slower() ||
+                             finding.certain || verdict.falls_behind);
   // A standing finding that an incident had hidden is no part of it.
   const bool uncovered =
       is_standing(finding) && !incident.standing && !incident.finding.overlaps(finding) &&

@@ -247,7 +247,7 @@ void take_event_time(const Case& now, Verdict& verdict) {
 }
 
 // With no backlog and no timestamps, a slow fetch and less input record the same events. So a fall by a third is in
-// doubt until it ends, or is accepted.
+// doubt until it ends, or is accepted. Where the input has been steady, a fall by a sixth is.
 void follow_supply(const Case& now, Verdict& verdict) {
   Supply& supply = verdict.next.supply;
   const std::vector<WorkerId> sources = sources_without_backlog(now);
@@ -273,11 +273,18 @@ void follow_supply(const Case& now, Verdict& verdict) {
   const int horizon = gap < kWindowLength / 2 ? 1 : kTrustAfter * windows_in(gap);
   supply.windows = std::min(supply.windows + 1, kSupplyMemory);
   supply.recent += (given - supply.recent) / std::min(supply.windows, horizon);
-  const bool is_low = times(supply.recent, supply.has_fallen() ? kMarked : kGross) <= supply.usual;
+  const Ratio fall = beyond(supply.usual, supply.recent);
+  const Ratio chance = supply.windows > kManyRuns * horizon ? times(supply.unrest, kMostCredit) : kOne;
+  const Ratio bound = std::clamp(chance, kAboutFifth, beyond(kGross, kOne));
+  const bool is_low = supply.usual == 0 ? supply.recent == 0 : fall >= (supply.has_fallen() ? 3 * bound / 4 : bound);
   supply.low_for = is_low && supply.windows > kRateSteps * horizon ? std::min(supply.low_for + 1, kLasting) : 0;
   const int memory = supply.recent < supply.usual ? kLearning : kSupplyMemory;
   const Ratio lesson = supply.usual > 0 ? std::min(supply.recent, times(supply.usual, kOverdue)) : supply.recent;
-  if (supply.low_for == 0) supply.usual += (lesson - supply.usual) / std::min(supply.windows, memory);
+  if (supply.low_for > 0) return;
+  // The last window may have held the beginning of a fall, so it counts only now.
+  const auto [less, more] = std::minmax(now.before.supply.recent, supply.usual);
+  supply.unrest = std::max(beyond(more, less), supply.unrest - supply.unrest / kSupplyMemory);
+  supply.usual += (lesson - supply.usual) / std::min(supply.windows, memory);
 }
 
 // The waits between batches say nothing of why those are too small.

@@ -1,5 +1,6 @@
 #include "analysis/judge/learning.hpp"
 
+#include "analysis/judge/batch_size.hpp"
 #include "analysis/judge/cause.hpp"
 #include "analysis/judge/excess.hpp"
 #include "analysis/judge/scale.hpp"
@@ -79,6 +80,7 @@ void learn_window(const Case& now, Verdict& verdict) {
   if (!well) return;
   learn_crowding(now, next);
   learn_scale(now, next);
+  learn_first_sizes(next);
   const int lessons = began_late(now) ? 0 : next.lessons;
   for (WorkerId id = 0; id < now.members.size(); ++id) {
     Member& member = next.members[id];

@@ -133,6 +133,8 @@ struct Stage {
   bool has_its_share_again = false;  // and in this window they have it back
   bool restless = false;    // its instances change places so much, over many runs, that one window says nothing of them
   bool from_start = false;  // it ran in the job's first windows, and has no past yet
+  std::int64_t first_size = 0;  // of its runs when it was young
+  int earlier_lessons = 0;      // from before the job's pace was last learnt afresh
 
   // A typical instance's, in the units of `Instance::load`.
   std::int64_t usual_load() const { return scale(usual_busy, 1'000'000, usual_cost * usual_workers); }
@@ -144,7 +146,7 @@ struct Stage {
   const char* cost_measure() const { return counts_records ? "ns_per_record" : "ns_per_run"; }
   MSGPACK_DEFINE(instances, usual_cost, usual_busy, usual_longest, first_cost, first_run, usual_share, cost_scatter,
                  load_scatter, unrest, usual_workers, lessons, unseen, counts_records, from_start, turn_cost, repeats,
-                 usual_blocked, first_visits, restless, is_drained, usual_size)
+                 usual_blocked, first_visits, restless, is_drained, usual_size, first_size, earlier_lessons)
 };
 
 struct LinkPast {
@@ -228,14 +230,15 @@ struct Recess {
   int first = 0;               // the job's age when it first came, or 0
   int length = 0, so_far = 0;  // windows: the most of one that passed, and of the one that goes on
   std::string op;
-  bool habitual = false;      // it returns about as often as it first took to come, so the job has always had it
-  bool stalls = false;        // the first was a stall
-  bool is_burst = false;      // the first slowed a stage, and stopped nothing
-  bool halts = false;         // the first came to stop the whole job
-  std::set<std::string> ops;  // that held up the first, and take little of the path at other times
-  int in_ops = 0;             // windows in a row for which they have held the job up
+  bool habitual = false;       // it returns about as often as it first took to come, so the job has always had it
+  bool stalls = false;         // the first was a stall
+  bool is_burst = false;       // the first slowed a stage, and stopped nothing
+  bool halts = false;          // the first came to stop the whole job
+  std::set<std::string> ops;   // that held up the first, and take little of the path at other times
+  int in_ops = 0;              // windows in a row for which they have held the job up
+  bool may_be_outage = false;  // in the first, workers stood in their ordinary work and were not seen to compute
 
-  MSGPACK_DEFINE(first, length, so_far, op, habitual, stalls, is_burst, halts, ops, in_ops)
+  MSGPACK_DEFINE(first, length, so_far, op, habitual, stalls, is_burst, halts, ops, in_ops, may_be_outage)
 };
 
 // The sources' backlog, since it last stopped growing.
@@ -292,9 +295,10 @@ struct Supply {
   Ratio recent = 0;  // over a few steps
   Ratio usual = 0;   // the least that has lasted. It rises only over minutes, so the end of a surge is no fall
   int windows = 0, low_for = 0;
+  Ratio unrest = 0;  // the most by which `recent` has lately strayed from that, as a part of the larger
 
   bool has_fallen() const { return low_for > 1; }
-  MSGPACK_DEFINE(recent, usual, windows, low_for)
+  MSGPACK_DEFINE(recent, usual, windows, low_for, unrest)
 };
 
 // How long the slowest worker takes to store its part of a checkpoint.
@@ -302,6 +306,16 @@ struct Uploads {
   Nanos usual = 0, open = 0;
 
   MSGPACK_DEFINE(usual, open)
+};
+
+// An elastic job's workers that have died in a row, with a new one beginning between each two.
+struct Deaths {
+  int count = 0;
+  int gap = 0, since_last = 0;  // windows: the most between two, and since
+  Ratio part = 0;               // of its workers, as a fading sum
+  bool replaced = false;        // since the last
+
+  MSGPACK_DEFINE(count, gap, since_last, part, replaced)
 };
 
 // As elastic.hpp explains.
@@ -365,6 +379,9 @@ struct Past {
   PassedLeads passed;
   SamplePast samples;
   Waves waves;
+  std::vector<Recess> chores;  // further recesses, each in operators of its own
+  Deaths deaths;
+  Recess lull;  // in its input
   Retired retired;
 
   MSGPACK_DEFINE(age, lessons, stopped, harmed, kept_up, retired, usual_step, path_step, unlisted_busy, unlisted_link,
@@ -372,7 +389,7 @@ struct Past {
                  noise, pauses, root, incident, restarts, since_restart, lost, failure, usual_read, climb, input_fell,
                  uploads, usual_crowding, resent, spells, since_spell, retired, recess, since_end, failed_for,
                  event_time, leftover, failed, work, stall, claims, unclaimed, harm, usual_workers, to_accept, elastic,
-                 supply, passed, samples, waves)
+                 supply, passed, samples, waves, chores, deaths, lull)
 };
 
 // After a break, nothing that was going on still is.

@@ -19,4 +19,11 @@ Nanos longest_phase(const Case& now, const PhasePast& phase, WorkerId id);
 // The outputs that end such a start-up begin the job's past afresh.
 void allow_for_other_work(const Case& now, Verdict& verdict);
 
+// Whether it is only a lead because it may be another phase of the job.
+inline bool may_be_other_work(const Finding& finding) {
+  const Trouble kind = finding.culprit.kind;
+  return finding.guessed &&
+         (kind == Trouble::slow_operator || kind == Trouble::unexplained || !finding.culprit.op.empty());
+}
+
 }  // namespace holdup::analysis

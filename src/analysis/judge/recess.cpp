@@ -1,10 +1,12 @@
 #include "analysis/judge/recess.hpp"
 
+#include "analysis/judge/lull.hpp"
+
 namespace holdup::analysis {
 namespace {
 
 constexpr int kLongestBurst = 4;  // windows
-constexpr std::size_t kRecessOpsKept = 8;
+constexpr std::size_t kRecessOpsKept = 8, kChoresKept = 3;
 
 // The recess has returned, and has lasted `so_far` windows.
 bool is_habit(const Case& now, int so_far, Recess& recess) {
@@ -23,9 +25,7 @@ bool is_habit(const Case& now, int so_far, Recess& recess) {
 
 // The part of the path that an operator takes in an ordinary window.
 Ratio ordinary_share(const Case& now, const std::string& op) {
-  const auto stage = now.before.stages.find(op);
-  const bool is_rare = stage == now.before.stages.end() || kManyRuns * stage->second.lessons < now.before.lessons;
-  return is_rare ? 0 : stage->second.usual_share;
+  return now.is_rare(op) ? 0 : now.before.stages.at(op).usual_share;
 }
 
 // Its own operators are those that take far less of the path at other times.
@@ -37,26 +37,60 @@ void note_own_ops(const Case& now, Recess& recess) {
   }
 }
 
+// The most windows that its first time may last, if it is to become a habit.
+int longest_first(const Recess& recess) {
+  return recess.halts && !recess.ops.empty() ? std::clamp<int>(recess.first, kMemory, kLongestPhase / kWindowLength)
+                                             : kMemory;
+}
+
+void end_recess(const Case& now, Recess& recess) {
+  // A first stop that went out of sight is not known to pass by itself.
+  if (recess.length == 0 && recess.so_far > 0 && now.mostly_missing()) recess = {};
+  if (recess.first > 0 && recess.so_far <= longest_first(recess) &&
+      (recess.length == 0 || recess.so_far <= 2 * recess.length))
+    recess.length = std::max(recess.length, recess.so_far);
+  recess.so_far = 0;
+}
+
+// Vital signs show that the workers were kept from running, which no program intends.
+bool is_imposed(const Finding& finding) {
+  return finding.certain && (finding.cause == Cause::paused || finding.cause == Cause::garbage_collection);
+}
+
+// The job has stopped for a whole stage that is no part of its ordinary work.
+bool may_be_a_chore(const Case& now, const Verdict& verdict) {
+  if (verdict.findings.empty() || !verdict.symptom.stopped || verdict.falls_behind || now.carries_a_fault() ||
+      verdict.next.restarts > 0 || verdict.next.failed_for > 0)
+    return false;
+  const Finding& finding = verdict.findings.front();
+  return !finding.culprit.op.empty() && now.is_rare(finding.op) && !is_imposed(finding);
+}
+
+// Workers stand in their ordinary work, and are not seen to compute as they do when windows fire.
+bool may_be_an_outage(const Case& now, const Finding& finding, const Recess& recess) {
+  return finding.certain && !finding.culprit.op.empty() && !now.is_rare(finding.op) &&
+         !recess.ops.contains(finding.op) &&
+         now.seen.workers.at(finding.witness.first).vitals.cpu_ns < kWindowLength / kLearning;
+}
+
+// A wait for input counts as an operator, so that a habit of either kind does not excuse the other.
+std::string where_it_stops(const Finding& finding) {
+  return finding.culprit.kind == Trouble::starved ? join_op("", "input") : finding.op;
+}
+
 // Returns whether the verdict is a habitual stop, and no longer than twice its usual.
-bool follow_recess(const Case& now, Verdict& verdict) {
-  Recess& recess = verdict.next.recess;
+bool follow_recess(const Case& now, Recess& recess, Verdict& verdict) {
   const Finding* finding = verdict.findings.empty() ? nullptr : &verdict.findings.front();
   const bool stands = finding != nullptr && is_standing(*finding) && !finding->certain;
   if (finding == nullptr || stands) {
-    // A first stop that went out of sight is not known to pass by itself.
-    if (recess.length == 0 && recess.so_far > 0 && now.mostly_missing()) recess = {};
-    const int longest = recess.halts && !recess.ops.empty()
-                            ? std::clamp<int>(recess.first, kMemory, kLongestPhase / kWindowLength)
-                            : kMemory;
-    if (recess.first > 0 && recess.so_far <= longest && (recess.length == 0 || recess.so_far <= 2 * recess.length))
-      recess.length = std::max(recess.length, recess.so_far);
-    recess.so_far = 0;
+    end_recess(now, recess);
     return false;
   }
   recess.so_far = std::min(recess.so_far, kMostLessons) + 1;
   const Culprit& culprit = finding->culprit;
+  if (culprit.kind == Trouble::starved) recess.so_far = std::max(recess.so_far, verdict.next.lull.so_far);
   if (culprit.is_accused() || culprit.is_link() || culprit.kind == Trouble::restarting || !finding->cycle.empty() ||
-      verdict.falls_behind)
+      verdict.falls_behind || is_imposed(*finding))
     return false;
   const int age = std::max(now.before.age - recess.so_far + 1, 1);
   // A burst of work, as when windows fire, delays results without stopping them.
@@ -66,22 +100,29 @@ bool follow_recess(const Case& now, Verdict& verdict) {
   if ((recess.first == 0 && (stops || is_burst)) || outweighs)
     recess = {.first = age, .so_far = recess.so_far, .op = finding->op, .is_burst = !stops};
   const bool stalls = culprit.kind == Trouble::stalled;
+  const std::string op = where_it_stops(*finding);
   if (recess.length == 0) {
     recess.stalls |= stalls;
+    if (recess.op.empty() && culprit.kind == Trouble::starved) recess.op = op;
     // A young job has yet to show which operators are its ordinary work.
     recess.halts |= verdict.symptom.stopped && now.before.lessons >= kTrustAfter * windows_in(now.before.usual_step);
     if (recess.first > 0) note_own_ops(now, recess);
+    recess.may_be_outage |= recess.halts && may_be_an_outage(now, *finding, recess);
+    const bool is_unbroken = verdict.symptom.halted_for / kWindowLength + 2 >= recess.so_far;
+    verdict.may_be_routine = recess.halts && is_unbroken && recess.so_far <= longest_first(recess) &&
+                             may_be_a_chore(now, verdict) && finding->evidence.typical == 0;
     return false;
   }
-  const bool elsewhere =
-      !finding->op.empty() && !recess.op.empty() && finding->op != recess.op && !(recess.is_burst && is_burst);
+  const bool elsewhere = !op.empty() && !recess.op.empty() && op != recess.op && !(recess.is_burst && is_burst);
   if (elsewhere || (stalls && !recess.stalls)) return false;
   // A long stop in which no operator works and input does not lack is an outage, however often it comes.
   if (culprit.kind == Trouble::unexplained && recess.op.empty() && recess.length > kLearning) return false;
   // A harm that follows hard on an accusation is part of that.
   const Incident& last = now.before.incident;
   if (last.finding.culprit.is_accused() && !last.standing && last.calm <= kRateSteps * now.span) return false;
-  return is_habit(now, recess.so_far, recess);
+  if (!is_habit(now, recess.so_far, recess)) return false;
+  for (Finding& each : verdict.findings) each.guessed |= recess.may_be_outage;
+  return !recess.may_be_outage;
 }
 
 // A burst passes through several stages, and may be over before any of them stands out.
@@ -110,18 +151,17 @@ std::optional<std::string> find_own_op(const Case& now, const Recess& recess) {
 }
 
 // Workers leave a recess one by one, so the last of them stands out only once it should be over.
-bool is_more_than_the_recess(const Verdict& verdict) {
+bool is_more_than_the_recess(const Recess& recess, const Verdict& verdict) {
   if (verdict.findings.empty()) return false;
   const Finding& finding = verdict.findings.front();
-  const Recess& recess = verdict.next.recess;
   if (verdict.falls_behind) return true;
   const bool is_over = recess.in_ops > recess.length + 1 || (!finding.certain && verdict.symptom.halted.empty());
   return recess.ops.contains(finding.op) ? finding.culprit.is_accused() && is_over : finding.certain;
 }
 
 // Puts the tests back to where the last window left them, except those of machines that are slow in the recess itself.
-void suspend_tests(const Case& now, Past& next) {
-  const auto is_in_recess = [&](const Track& track) { return next.recess.ops.contains(track.finding().op); };
+void suspend_tests(const Case& now, const Recess& recess, Past& next) {
+  const auto is_in_recess = [&](const Track& track) { return recess.ops.contains(track.finding().op); };
   std::erase_if(next.tracks,
                 [&](const Track& track) { return !is_in_recess(track) || !track.finding().culprit.is_accused(); });
   std::ranges::remove_copy_if(now.before.tracks, std::back_inserter(next.tracks), is_in_recess);
@@ -129,9 +169,8 @@ void suspend_tests(const Case& now, Past& next) {
   next.harm = now.before.harmed ? now.before.harm : HarmPast{.latency = next.harm.latency};
 }
 
-void take_interlude(const Case& now, const std::string& op, Verdict& verdict) {
-  const Recess& recess = verdict.next.recess;
-  suspend_tests(now, verdict.next);
+void take_interlude(const Case& now, const Recess& recess, const std::string& op, Verdict& verdict) {
+  suspend_tests(now, recess, verdict.next);
   std::erase_if(verdict.findings, [&](const Finding& finding) {
     return !finding.certain || finding.culprit.is_accused() || !recess.ops.contains(finding.op);
   });
@@ -149,21 +188,106 @@ const Finding* find_hidden_fault(const Past& next) {
   return goes_on ? &track->finding() : nullptr;
 }
 
+// Results are far later than usual, or something else than the input has stopped the job.
+bool is_more_than_a_lull(const Case& now, const Verdict& verdict) {
+  const auto is_another_root = [](const Finding& finding) {
+    return finding.certain && finding.culprit != Culprit{Trouble::starved};
+  };
+  const Incident& last = now.before.incident;
+  return verdict.falls_behind || std::ranges::any_of(verdict.findings, is_another_root) ||
+         (last.goes_on() && !last.standing && last.finding.certain) ||
+         (verdict.symptom.latency >= kOverdue && verdict.symptom.sure_harm > 0);
+}
+
+// Returns whether the window is a habitual lull, and no more than that.
+bool follow_lull(const Case& now, Verdict& verdict) {
+  Recess& lull = verdict.next.lull;
+  const std::optional<LowInput> input = find_low_input(now);
+  if (!input) {
+    end_recess(now, lull);
+    return false;
+  }
+  lull.so_far = std::min(lull.so_far, kMostLessons) + 1;
+  if (lull.first == 0) lull.first = std::max(now.before.age, 1);
+  const bool is_usual =
+      lull.length > 0 && is_habit(now, lull.so_far, lull) && lull.so_far <= times(lull.length, kMarked) + 1;
+  verdict.has_run_dry = !is_usual && lull.so_far > 1 && input->is_lull && input->part > 0 && input->part < kCollapsed;
+  return is_usual && input->is_lull && !is_more_than_a_lull(now, verdict);
+}
+
+// The tests stay as the last window with input left them, and so does the incident.
+void take_lull(const Case& now, Verdict& verdict) {
+  const Past& before = now.before;
+  const Incident& incident = before.incident;
+  const bool goes_on = incident.goes_on() && !incident.faded && !incident.finding.certain;
+  const bool shows = std::ranges::any_of(verdict.next.tracks, [&](const Track& track) {
+    return track.accused && track.quiet == 0 && track.finding().overlaps(incident.finding);
+  });
+  verdict = {.symptom{.since_output = verdict.symptom.since_output},
+             .in_recess = true,
+             .in_interlude = true,
+             .awaits_input = goes_on && !shows && !incident.standing,
+             .next = std::move(verdict.next)};
+  if (goes_on) verdict.findings = {incident.finding};
+  Past& next = verdict.next;
+  std::tie(next.tracks, next.job, next.harm, next.supply) =
+      std::tie(before.tracks, before.job, before.harm, before.supply);
+  // A machine may recover meanwhile, so the first window with input must bear its accusation out.
+  const auto accuses_a_machine = [](const Track& track) {
+    return track.accused && track.finding().culprit.is_accused();
+  };
+  if (!goes_on) std::erase_if(next.tracks, accuses_a_machine);
+  for (Track& track : next.tracks) track.doubt = accuses_a_machine(track) ? kClear - 1 : track.doubt;
+}
+
+// The recess that the window may be part of. All others are over.
+Recess& choose_recess(const Case& now, Verdict& verdict) {
+  Recess& first = verdict.next.recess;
+  std::vector<Recess>& chores = verdict.next.chores;
+  std::erase_if(chores, [](const Recess& chore) { return chore.first == 0; });
+  const std::string op = verdict.findings.empty() ? "" : verdict.findings.front().op;
+  const auto has_the_window = [&](const Recess& recess) { return recess.ops.contains(op) || find_own_op(now, recess); };
+  const auto begins = [](const Recess& recess) {
+    return recess.length == 0 && (recess.first == 0 || recess.so_far > 0);
+  };
+  const auto find = [&](const auto& fits) -> Recess* {
+    const auto chore = std::ranges::find_if(chores, fits);
+    return fits(first) ? &first : chore == chores.end() ? nullptr : &*chore;
+  };
+  Recess* chosen = find(has_the_window);
+  if (chosen == nullptr) chosen = find(begins);
+  if (chosen == nullptr && may_be_a_chore(now, verdict)) {
+    if (chores.size() >= kChoresKept) chores.erase(std::ranges::min_element(chores, {}, &Recess::habitual));
+    chosen = &chores.emplace_back();
+  }
+  if (chosen == nullptr) chosen = &first;
+  const auto end_unless_chosen = [&](Recess& recess) {
+    if (&recess == chosen) return;
+    end_recess(now, recess);
+    recess.in_ops = 0;
+  };
+  end_unless_chosen(first);
+  std::ranges::for_each(chores, end_unless_chosen);
+  return *chosen;
+}
+
 }  // namespace
 
 void allow_for_recess(const Case& now, Verdict& verdict) {
-  Recess& recess = verdict.next.recess;
+  if (follow_lull(now, verdict)) return take_lull(now, verdict);
+  Recess& recess = choose_recess(now, verdict);
   const std::optional<std::string> op = find_own_op(now, recess);
   // An operator that has been named as a fault does not begin a recess by easing for a moment.
   const Incident& last = now.before.incident;
   const bool is_fault =
       last.goes_on() && !last.standing && last.finding.confirmed && recess.ops.contains(last.finding.op);
   recess.in_ops = op ? std::min(recess.in_ops, kMostLessons) + 1 : 0;
-  verdict.in_interlude = op && !is_fault && !is_more_than_the_recess(verdict) && is_habit(now, recess.in_ops, recess);
+  verdict.in_interlude =
+      op && !is_fault && !is_more_than_the_recess(recess, verdict) && is_habit(now, recess.in_ops, recess);
   if (verdict.in_interlude) {
     recess.so_far = std::max(std::min(recess.so_far, kMostLessons) + 1, recess.in_ops);
-    take_interlude(now, *op, verdict);
-  } else if (!follow_recess(now, verdict)) {
+    take_interlude(now, recess, *op, verdict);
+  } else if (!follow_recess(now, recess, verdict)) {
     return;
   } else if (recess.is_burst && !verdict.findings.front().certain) {
     verdict.findings = {as_burst(recess, recess.so_far, verdict.findings.front())};

@@ -2,7 +2,10 @@
 // habit once it has returned about as soon as it first came.
 //
 // A habitual stop in operators of its own is an *interlude*. It says nothing of the job's ordinary work, so nothing is
-// learnt from it and nothing is forgotten in it. In particular, a fault that goes on stays the verdict.
+// learnt from it and nothing is forgotten in it. In particular, a fault that goes on stays the verdict. A job may have
+// several, each at its own times. A habitual lull in its input is one too.
+//
+// A stop in the job's ordinary work may be an outage, however punctual it is. It stays a lead.
 #pragma once
 
 #include "analysis/judge/verdict.hpp"

@@ -79,6 +79,46 @@ bool has_failed_unseen(const Case& now) {
          2 * std::ranges::count_if(now.members, &Member::is_alive) <= std::ssize(now.members);
 }
 
+// An elastic job does not start again, but replaces the workers that die. A large one loses a few all the time.
+bool keeps_losing_workers(const Case& now, Past& next) {
+  if (!now.seen.spec.is_elastic()) return false;
+  Deaths& deaths = next.deaths;
+  int alive = 0, died = 0;
+  bool has_newcomer = false;
+  for (const WorkerId id : now.seen.ids()) {
+    const Member &before = now.before.members[id], &after = next.members[id];
+    const bool failed = before.silent_slices > 0 || now.seen.workers[id].vitals.failures > 0;
+    alive += after.is_alive() ? 1 : 0;
+    died +=
+        before.is_alive() && !after.is_alive() && failed && !now.seen.is_among(now.seen.spec.terminated, id) ? 1 : 0;
+    has_newcomer |= before.life == Life::unborn && after.is_alive();
+  }
+  if (++deaths.since_last > kRestartWindows || alive == 0) deaths = {};
+  deaths.part -= deaths.part / kRestartWindows;
+  deaths.replaced |= has_newcomer;
+  if (died > 0 && (deaths.count == 0 || deaths.replaced)) {
+    deaths = {.count = std::min(deaths.count, kMostLessons) + 1,
+              .gap = deaths.count == 0 ? 0 : std::max(deaths.gap, deaths.since_last),
+              .part = deaths.part + ratio(died, alive + died)};
+  }
+  return deaths.count >= kRestarts && deaths.part >= kAllowance && deaths.since_last <= 2 * deaths.gap;
+}
+
+void name_as_restarting(Evidence evidence, Verdict& verdict) {
+  if (!verdict.findings.empty()) verdict.second = verdict.findings.front();
+  verdict.findings = {{.culprit = verdict.next.lost,
+                       .evidence = std::move(evidence),
+                       .since_start = kOne,
+                       .certain = true,
+                       .frame = verdict.next.failure}};
+  verdict.findings.front().culprit.kind = Trouble::restarting;
+}
+
+bool may_come_of_deaths(const Finding& finding) {
+  const Trouble kind = finding.culprit.kind;
+  return kind == Trouble::unexplained || kind == Trouble::silent_worker || finding.has_shrunk() || is_standing(finding);
+}
+
 }  // namespace
 
 void count_restarts(const Case& now, Verdict& verdict) {
@@ -118,14 +158,13 @@ void count_restarts(const Case& now, Verdict& verdict) {
   if (has_made_up_for_failure(now, next)) forget_failure();
   const bool is_down = (next.failed_for > 0 || (next.restarts > 0 && next.lost != Culprit())) &&
                        std::ranges::none_of(now.members, [](const Member& m) { return m.is_alive(); });
-  if (next.restarts < kRestarts && !is_down) return;
-  if (!verdict.findings.empty()) verdict.second = verdict.findings.front();
-  verdict.findings = {{.culprit = next.lost,
-                       .evidence{"restarts", next.restarts},
-                       .since_start = kOne,
-                       .certain = true,
-                       .frame = next.failure}};
-  verdict.findings.front().culprit.kind = Trouble::restarting;
+  const bool loses_workers = keeps_losing_workers(now, next);
+  if (next.restarts >= kRestarts || is_down) {
+    name_as_restarting({"restarts", next.restarts}, verdict);
+  } else if (loses_workers && verdict.symptom.halted.empty() &&
+             std::ranges::all_of(verdict.findings, may_come_of_deaths)) {
+    name_as_restarting({"deaths", next.deaths.count}, verdict);
+  }
 }
 
 }  // namespace holdup::analysis

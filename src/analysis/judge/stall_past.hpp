@@ -8,8 +8,10 @@ namespace holdup::analysis {
 struct StallPast {
   bool halted = false;  // a part of the job stood still in the last window, whether or not a root was found
   int kept_rate = 0;    // windows of the present harm in which its throughput was as usual, up to kRateSteps
+  // Windows in which it could not be judged, and windows since, until it has been seen to do well again.
+  int unseen = 0, seen = 0;
 
-  MSGPACK_DEFINE(halted, kept_rate)
+  MSGPACK_DEFINE(halted, kept_rate, unseen, seen)
 };
 
 }  // namespace holdup::analysis

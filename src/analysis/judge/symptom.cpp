@@ -3,6 +3,8 @@
 #include <numeric>
 #include <ranges>
 
+#include "analysis/judge/batch_size.hpp"
+#include "analysis/judge/lull.hpp"
 #include "analysis/judge/phases.hpp"
 #include "analysis/window/fetches.hpp"
 
@@ -12,7 +14,7 @@ namespace {
 // Appends the job's count in each slice. Workers whose events are lacking are taken to have kept their usual part. So
 // are those that have ended, unless the count is `exact`.
 void count_slices(const Case& now, auto count, Ratio Member::*usual, std::vector<std::int64_t>& counts,
-                  bool exact = false) {
+                  Ratio weight = kOne, bool exact = false) {
   Ratio all = 0, present = 0;
   std::array<std::int64_t, kSlicesPerWindow> sums{};
   for (WorkerId id = 0; id < now.members.size(); ++id) {
@@ -25,7 +27,10 @@ void count_slices(const Case& now, auto count, Ratio Member::*usual, std::vector
       sums[slice] += count(now.seen.workers[id], now.seen.workers[id].slices[slice]);
   }
   if (present < times(all, kAlike)) return counts.clear();
-  for (const std::int64_t sum : sums) counts.push_back(present == all ? sum * kOne : scale(sum * kOne, all, present));
+  for (const std::int64_t sum : sums) {
+    const Ratio weighted = scale(sum, weight, 1);
+    counts.push_back(present == all ? weighted : scale(weighted, all, present));
+  }
 }
 
 // The mean of the latest slices. Its ends are tapered, so that it hardly depends on where in a step they fall.
@@ -148,11 +153,13 @@ Ratio queueing_by_load(const Case& now, Ratio load) {
 
 void measure_speed(const Case& now, JobPast& past, Symptom& symptom) {
   if (now.seen.results().counted > 0 && !std::exchange(past.counts_results, true)) past.outputs.clear();
-  count_slices(now, results_in, &Member::usual_outputs, past.outputs,
+  const bool in_lock_step = std::ranges::any_of(now.members, [](const Member& one) { return !one.groups.empty(); });
+  const Ratio weight = in_lock_step && !now.keeps_up && !past.counts_results ? weight_of_a_step(now) : kOne;
+  count_slices(now, results_in, &Member::usual_outputs, past.outputs, weight,
                past.counts_results && std::ranges::any_of(now.members, &Member::is_alive));
   count_slices(
       now, [](const auto&, const WorkerSummary& slice) { return slice.sent + slice.entries; }, &Member::usual_sent,
-      past.messages);
+      past.messages, weight);
   count_slices(
       now, [](const auto&, const WorkerSummary& slice) { return slice.busy / kMicrosecond; }, &Member::usual_busy,
       past.busy);
@@ -164,7 +171,6 @@ void measure_speed(const Case& now, JobPast& past, Symptom& symptom) {
   // Outputs that come seldom say too little by themselves.
   const bool outputs_suffice = 2 * output_interval(now) <= horizon;
   // Workers in lock step give theirs all at once, so the horizon may miss them, and then they have no rate at all.
-  const bool in_lock_step = std::ranges::any_of(now.members, [](const Member& one) { return !one.groups.empty(); });
   if (in_lock_step && output_interval(now) > horizon) past.outputs.clear();
   symptom.told_results = past.counts_results && outputs_suffice;
   const Nanos at_work = std::max(recent_mean(now, horizon, past.at_work), times(kWindowLength, kLeastActive));
@@ -180,7 +186,9 @@ void measure_speed(const Case& now, JobPast& past, Symptom& symptom) {
   // Smaller batches may keep the workers nearly as busy. Sources that mostly wait, as ever, have read all there was.
   const bool reads_all =
       now.keeps_up && engagement(now) < kExplains && engaged.factor <= kNotable && is_as_busy_as_usual(now);
-  const Ratio offered = symptom.told_results && reads_all && intake > 0 ? intake : kOne;
+  const std::optional<LowInput> low = find_low_input(now);
+  const Ratio given = reads_all && intake > 0 ? intake : low && low->is_lull ? low->part : kOne;
+  const Ratio offered = symptom.told_results ? given : kOne;
   Ratio slower = 0, rarer = 0, load = kOne;
   for (const auto& [name, slices] : {std::pair<std::string, std::vector<std::int64_t>*>("messages", &past.messages),
                                      {past.counts_results ? "results" : "outputs", &past.outputs}}) {
@@ -312,7 +320,8 @@ Ratio find_halted(const Case& now, Symptom& symptom) {
     halted += std::ssize(crew.waits);
   }
   symptom.stopped = 2 * halted > all;
-  if (symptom.stopped && symptom.throughput >= kFlatOut) {
+  // Reports round it to hundredths.
+  if (symptom.stopped && symptom.throughput >= kFlatOut - percent(1) / 2) {
     symptom.halted.clear();
     symptom.stopped = false;
     return 0;

@@ -199,7 +199,7 @@ Verdict reach_verdict(const Case& now) {
   confirm_findings(now, verdict);
   learn_window(now, verdict);
   assess_health(now, verdict);
-  if (verdict.catches_up) verdict.findings.clear();
+  if (verdict.catches_up || verdict.awaits_input) verdict.findings.clear();
   allow_for_demand(now, verdict);
   find_clues(now, verdict);
   // A job that has ended has lost no speed.
@@ -209,7 +209,10 @@ Verdict reach_verdict(const Case& now) {
 
 Verdict abstain(const Case& now) {
   Verdict verdict{.abstained = true};
-  if (now.seen.spec.unanalysed != Unanalysed::no) verdict.next = now.before;
+  if (now.seen.spec.unanalysed != Unanalysed::no) {
+    verdict.next = now.before;
+    lose_sight(verdict.next);
+  }
   verdict.next.members = now.members;
   return verdict;
 }

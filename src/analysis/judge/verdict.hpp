@@ -16,6 +16,7 @@
 //   restarts         whether the job keeps starting again
 //   lag              input that piles up, and checkpoints that are not stored
 //   recess           whether a stop is its habit
+//   lull             whether it is only given little to do
 //   incident         whether it is the fault that it was
 //   confirmation     whether the job has lost time under it
 //   learning         what joins the job's past
@@ -49,6 +50,9 @@ struct Verdict {
   bool may_fall_behind = false;   // it has grown, but not yet for long
   bool in_recess = false;         // the job is in a stop or a burst that it has always had
   bool in_interlude = false;      // and it is in operators of its own
+  bool may_be_routine = false;    // it is in a first stop, such as a checkpoint, that may turn out to be its habit
+  bool awaits_input = false;      // only the end of a lull can show whether its fault is over, so none is named
+  bool has_run_dry = false;       // its input only trickles, and that is not its habit
   bool keeps_up = false;          // it is slower only in its latency
   bool catches_up = false;        // its harm is the backlog that a fault has left, so there is nothing to find
   bool abstained = false;

@@ -115,6 +115,10 @@ Words describe_calm(const Case& now, const Verdict& verdict) {
         fmt::format("{} It is working off the backlog that its last fault left.{}", describe_symptom(verdict), caveat),
         "Let it catch up. A restart would only add to the backlog."};
   }
+  if (verdict.awaits_input) {
+    return {"The job is in a lull, with too little input to show whether its last fault is over." + caveat,
+            "Wait for its input to return before you act."};
+  }
   if (const Supply& supply = verdict.next.supply; verdict.health == Verdict::Health::unknown && supply.has_fallen()) {
     return {
         fmt::format("The job's sources give {} of what they did. They tell no backlog and no timestamps, so the events "

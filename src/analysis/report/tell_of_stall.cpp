@@ -109,6 +109,11 @@ class StallTeller : Teller {
 
   Words restarting() const {
     const std::string lost = place(culprit_.process, culprit_.host);
+    if (evidence_.measure == "deaths") {
+      return {fmt::format("The job keeps losing workers and replacing them: it has done so {} times in a row.",
+                          evidence_.value),
+              "Find in the job's logs why they die.", "Another restart will not help."};
+    }
     if (evidence_.value < kRestarts && lost.empty()) {
       return {fmt::format("The job failed{}, and has not come back.",
                           finding_.frame.empty() ? "" : " with " + finding_.frame),

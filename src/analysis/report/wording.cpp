@@ -1,5 +1,6 @@
 #include "analysis/report/wording.hpp"
 
+#include "analysis/judge/phases.hpp"
 #include "analysis/judge/scale.hpp"
 #include "analysis/report/teller.hpp"
 
@@ -57,8 +58,7 @@ Words describe(const Case& now, const Verdict& verdict, const Finding& finding, 
                         ? "Nothing shows that a restart would help."
                         : "It is too early to tell whether a restart would help.";
   }
-  if (finding.guessed &&
-      (finding.culprit.kind == Trouble::slow_operator || finding.culprit.kind == Trouble::unexplained))
+  if (may_be_other_work(finding) || (verdict.may_be_routine && &finding == verdict.findings.data()))
     words.text += " The events do not show whether that is a fault or another phase of the job.";
   if (!words.restart.empty()) words.advice += " " + words.restart;
   if (verdict.keeps_up && !finding.culprit.is_accused() && verdict.next.incident.windows > kLasting)
