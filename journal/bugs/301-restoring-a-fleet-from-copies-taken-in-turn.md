@@ -17,6 +17,14 @@ That needs no operator, as it loses nothing and must happen before the windows a
 
 **Cost.** The first window afterwards looks back at no earlier one. A ledger that has lost writes by accident is now mended in this way too, where it was refused.
 
-**What is left.** A peer that starts after the others have published those windows again still sets its own aside. A fleet's last reports that a copy has only among its proposals are not taken.
+A peer that started late still set its own aside, until [822](822-823-after-a-restore.md) was fixed.
 
 **Tests.** `CopiesInTurn.*`, and `test_peers_that_were_copied_after_the_members_keep_their_events_and_reports`. Their earlier forms demanded the refusal and the loss of those reports.
+
+## Reports that were only deferred
+
+A fleet's keeper serves a report for up to 12 s before it files it. A backup had those only among its proposals, which a restore did not take.
+A peer now files them as it stops. After a crash it files, as it starts, each one that a later proposal names. `FleetHistory.AKeeperFilesWhatItHadDeferredWithoutTheLedger` shows the second.
+
+A copy of a peer that was killed cannot prove that a job's very last proposal was committed, so that one is not taken.
+With the members copied last, a job whose keepers were all copied earlier has reports that are in no backup. That is the likely cause of the chains that a tester saw break, and the gap is told.

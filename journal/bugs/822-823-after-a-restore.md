@@ -7,8 +7,18 @@ A holder now takes no fence before it has read the ledger, and lists nothing whi
 
 **Cost.** A holder that restarts and cannot reach the ledger no longer answers a fence.
 
-**What is left.** Windows past the restored ledger's plan have new holders, and wait only for the grace of 6 s. A peer that is later than that still sets its reports aside. `CopiesInTurn.AreNotOvertakenWhileTheLastIsSlow` is the expected failure.
-No test of the project has been seen to fail without the part that is fixed. The script lost nothing in five restores.
+That left a time-out to decide. Windows past the restored ledger's plan waited only for the grace of 6 s, and a peer that was later still set its reports aside.
+
+**The second fix.** The ledger now knows that it was restored. Each member records the inode and birth time of a file of its own, which no copy shares. A recovery that starts a copy, or goes on without logs that were given up,
+writes the key `restored` before it serves anything. So does a peer that finds itself ahead. Nothing is sealed or published until every peer has carried the ledger forward, or has been given up or removed. `status` names those that are awaited.
+
+Waiting for all peers after every recovery was rejected, as a power cut beside one dead peer would then stop all reports.
+
+**Cost.** After a restore, a peer that is gone must be given up. Peers' messages have three more fields, and the ledger has one more key.
+
+**What is left.** Disk images keep their inodes. If the members are restored from images that fit together, and every peer with later reports is late, nothing tells that from a power cut.
+
+**Tests.** `CopiesInTurn.AreNotOvertakenWhileTheLastIsSlow` was the expected failure. `AreAllAwaitedByALedgerThatKnowsItWasRestored` is new, and `test_backups.py`, which now starts the later copies late, failed before the fix.
 
 **823.** A bundle has no holes, so an export begins after the last window whose events the backups lack. It said that all before that had aged out. It now compares its beginning with the job's floor, and says that earlier events can be exported apart.
 `test_an_export_tells_a_hole_from_events_that_have_aged_out` shows both messages.

@@ -135,7 +135,7 @@ wire::Task<> Publisher::work(Gate& gate, const wire::MemoryPool::Lease& lease) {
   pass.set(true);
   // The window before this one may be among those that wait for this memory, here or by way of another peer.
   for (const Nanos since = context_.loop.now(); outcome == Outcome::analysed && pending();) {
-    if (is_next() && context_.mirror.fresh()) {
+    if (is_next() && context_.mirror.takes_reports()) {
       co_await publish();
     } else if (context_.loop.now() - since >= kLongestIdleLease && gate.memory().has_waiters()) {
       break;
@@ -319,7 +319,7 @@ wire::Task<> Publisher::salvage() {
   };
   const auto& peers = context_.ledger().peers;
   if (!job || job->head != manifest_->previous || std::ranges::none_of(peers, given_up) ||
-      !std::ranges::all_of(peers, heard_or_given_up)) {
+      !std::ranges::all_of(peers, heard_or_given_up) || !context_.mirror.takes_reports()) {
     co_return;
   }
   const std::vector<wire::Address> responsive = context_.roll.responsive_peers();

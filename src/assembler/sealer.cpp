@@ -68,9 +68,9 @@ wire::Task<> Sealer::step(Turnstile& turnstile) {
   for (; is_current(record); pause = std::min(pause + pause / 8, kLongestPause)) {
     steps.begin("polling");
     const Turnstile::Pass pass = co_await turnstile.enter();
-    if (is_current(record) && context_.mirror.fresh()) co_await attempt(record, steps);
+    if (is_current(record) && context_.mirror.takes_reports()) co_await attempt(record, steps);
     pass.set(true);
-    steps.waited_for(context_.mirror.fresh() ? describe(awaited_) : "the ledger");
+    steps.waited_for(context_.mirror.takes_reports() ? describe(awaited_) : "the ledger");
     const Nanos rest = std::max(pause, std::min(std::exchange(awaited_.grace_left, 0), kLongestRest));
     if (is_current(record)) co_await wire::sleep(context_.loop, rest);
   }

@@ -65,6 +65,25 @@ MemoryBudget choose_budget(std::uint64_t asked) {
   return budget;
 }
 
+// Syncs the deferred reports once the peer has stopped, so that a backup has every report that it served.
+class FilingAtExit {
+ public:
+  explicit FilingAtExit(store::ReportStore& reports) : reports_(reports) {}
+  FilingAtExit(const FilingAtExit&) = delete;
+  ~FilingAtExit() {
+    try {
+      std::vector<std::string> jobs;
+      std::ranges::transform(reports_.jobs(), std::back_inserter(jobs), &store::ReportStore::Range::job);
+      reports_.flush(jobs);
+    } catch (const std::exception& error) {
+      spdlog::warn("cannot save its last reports: {}", error.what());
+    }
+  }
+
+ private:
+  store::ReportStore& reports_;
+};
+
 // Returns whether another boot is to follow.
 bool run_boot(const Options& options, const MemoryBudget& memory) {
   std::atomic<bool> again = false;
@@ -91,6 +110,7 @@ bool run_boot(const Options& options, const MemoryBudget& memory) {
       {memory.segment_index / store::SegmentStore::Memory::kBytesPerSegment, memory.recent_segments});
   store::mark_version(*segment_disk, store::kSegmentFiles);  // every release looks there first
   store::ReportStore reports(*report_disk, options.reports);
+  const FilingAtExit filing(reports);
 
   wire::Runtime runtime(credentials);
   runtime.listen(options.address, bind_host, memory);

@@ -54,7 +54,8 @@ struct LedgerState {
   ledger::Revision plan_revision = 0;
   int format = 0;
   WindowId expired = 0;
-  ledger::Revision expired_revision = 0;  // at which a job was last forgotten
+  ledger::Revision expired_revision = 0;   // at which a job was last forgotten
+  ledger::Revision restored_revision = 0;  // 0 unless peers may still have reports that a restore has cost the ledger
   std::map<wire::Address, Ref<PeerRecord>> peers;
   std::map<WindowId, Ref<wire::Span>> spans;  // by first window
   std::map<std::string, Job> jobs;
@@ -91,6 +92,8 @@ class Mirror {
   bool loaded() const { return state_.revision > 0 && refusal_.empty(); }
   // Whether the ledger has answered in the last few seconds.
   bool fresh() const;
+  // Whether it is fresh, and knows where each job's reports end.
+  bool takes_reports() const { return fresh() && state_.restored_revision == 0; }
   // Stops following: this ledger is not one that the peer can trust. That is for good, or `until` that holds of it.
   void refuse(const std::string& reason, std::function<bool(const LedgerState&)> until = nullptr);
   const std::string& refusal() const { return refusal_; }

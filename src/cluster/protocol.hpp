@@ -71,13 +71,14 @@ struct Health {
   std::uint64_t refiled = 0;  // how often it has come back with reports that the others may have taken for lost
   bool hung_disk = false;     // a write has not ended for seconds
   Nanos turn_length = 0;      // how long it takes to publish a window of its own groups; 0 if it has had none lately
+  bool reconciled = false;    // it has no report that the ledger could still be carried forward to
 
   // If not, its copies do not count. It still lists them, from memory.
   bool disk_works() const { return accepting && !hung_disk; }
   MSGPACK_DEFINE(boot, following, accepting, current, ready, drained_onto, archived, damaged, slow_disk, repaired,
                  stalled, most_stalled, decoding_wait, why_not_ready, drain_awaits, disk_full, regained, shed_spares,
                  compared, pin_trouble, no_room_for, room_bytes, live_bytes, short_of_room, strains, votes, cut_off,
-                 refiled, hung_disk, turn_length)
+                 refiled, hung_disk, turn_length, reconciled)
 };
 
 // One window's analysis.

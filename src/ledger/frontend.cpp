@@ -21,6 +21,11 @@ constexpr Nanos kWatchSilence = 1500 * kMillisecond;
 constexpr Nanos kScanSilence = 30 * kSecond;
 constexpr int kMaxUndeliveredUpdates = 256;
 
+// A full ledger takes only deletions, and must be served to get any.
+bool write_restored_key(const EtcdClient& client) {
+  return !client.status().alarmed && client.commit({{}, {{kRestoredKey, ""}}});
+}
+
 }  // namespace
 
 // What the watching thread shares with the loop, for one run of the member.
@@ -34,7 +39,8 @@ Frontend::Frontend(wire::Address self, wire::Loop& loop, EtcdThreads& etcd)
 
 Frontend::~Frontend() { detach(); }
 
-void Frontend::attach() {
+void Frontend::attach(bool restored) {
+  owes_restored_key_ = restored;
   attachment_ = std::make_shared<Attachment>();
   scope_.emplace();
   scope_->spawn(keep_confirming());
@@ -66,6 +72,10 @@ wire::Task<> Frontend::keep_confirming() {
       // etcd syncs how far its log is committed only along with a later entry. Without one, a power cut would make
       // every member forget this one's promotion.
       if (!confirmed_at_) co_await etcd_.run(kFresh, std::mem_fn(&EtcdClient::write_nothing));
+      if (owes_restored_key_) {
+        const bool written = co_await etcd_.run(kCallTimeout, &write_restored_key);
+        owes_restored_key_ = !written;
+      }
       const std::uint64_t term = head_.term;
       const Nanos began = loop_.now();
       head_ = co_await etcd_.run(kConfirmTimeout, std::mem_fn(&EtcdClient::head));

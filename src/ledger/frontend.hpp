@@ -17,9 +17,10 @@ class Frontend {
   Frontend(wire::Address self, wire::Loop& loop, EtcdThreads& etcd);
   ~Frontend();
 
-  // The member has begun to run as a voter, or has stopped.
-  void attach();
+  // The member has begun to run as a voter, or has stopped. One that was `restored` first writes kRestoredKey.
+  void attach(bool restored = false);
   void detach();
+  bool owes_restored_key() const { return owes_restored_key_; }
 
   // Whether a quorum has confirmed the member within that time.
   bool confirmed_within(Nanos time) const;
@@ -58,7 +59,7 @@ class Frontend {
   ChangeLog history_{{}};
   EtcdClient::Head head_;
   std::optional<Nanos> confirmed_at_, current_at_;  // the second only if the history then reached the head
-  bool damaged_ = false;
+  bool damaged_ = false, owes_restored_key_ = false;
   Pace pace_;
   std::string last_refusal_;
   std::vector<wire::Promise<bool>> readers_;

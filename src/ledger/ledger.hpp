@@ -13,6 +13,10 @@ namespace holdup::ledger {
 // Rises with each transaction that changes something. Transactions that have no key in common may share one.
 using Revision = std::int64_t;
 
+// A ledger that goes on from backups, or without logs that were given up, may have lost its last writes. It then writes
+// this key before any other. Its users delete it.
+inline constexpr const char* kRestoredKey = "restored";
+
 struct Write {
   std::string key;
   std::optional<std::string> value;  // nothing deletes the key

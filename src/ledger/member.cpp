@@ -21,6 +21,9 @@ constexpr const char* kSocket = "client:0";  // etcd wants a socket's name to lo
 constexpr const char* kLearnerMark = "learner";
 constexpr const char* kUnpromotedMark = "unpromoted";
 constexpr const char* kDamagedMark = "etcd/damaged";
+// The first holds the identity of the second, which is made anew each time, so that no copy can be laid over it.
+constexpr const char* kOriginFile = "origin";
+constexpr const char* kAnchorFile = "anchor";
 constexpr const char* kRosterFile = "roster";
 constexpr std::string_view kScheme = "https://";
 constexpr int kRosterFormat = 1;
@@ -124,7 +127,17 @@ LogEnd Member::log_end() const {
   LogEnd end = read_log_end(options_.directory / kData);
   end.usable &= !fs::exists(options_.directory / kDamagedMark);
   end.unpromoted = fs::exists(options_.directory / kUnpromotedMark);
+  const fs::path origin = options_.directory / kOriginFile, anchor = options_.directory / kAnchorFile;
+  end.restored = fs::exists(origin) && (!fs::exists(anchor) || read_file(origin) != file_identity(anchor));
   return end;
+}
+
+void Member::mark_restored() const { replace_file(options_.directory / kOriginFile, ""); }
+
+void Member::mark_original() const {
+  fs::remove(options_.directory / kOriginFile);
+  replace_file(options_.directory / kAnchorFile, "");
+  replace_file(options_.directory / kOriginFile, file_identity(options_.directory / kAnchorFile));
 }
 
 void Member::mark_damaged() const { replace_file(options_.directory / kDamagedMark, ""); }

@@ -15,7 +15,7 @@ std::string member_url(const wire::Address& peer);
 wire::Address peer_at(const std::string& member_url);
 
 // One peer's etcd directory, and how to run etcd in it. It decides nothing. Its calls block and throw Error; those that
-// change the directory must not overlap, nor be made while etcd runs (but for `save` and `count_log`).
+// change the directory must not overlap, nor be made while etcd runs (but for `save`, `count_log` and `mark_original`).
 class Member {
  public:
   // Makes the directory, private to this user.
@@ -36,6 +36,9 @@ class Member {
   LogEnd log_end() const;
   // Its database holds wrong values. The log is reported as damaged until `wipe`.
   void mark_damaged() const;
+  // Its log is reported as `restored` from the first of these calls to the second, and in any copy of the directory.
+  void mark_restored() const;
+  void mark_original() const;
   bool has_snapshot() const;
   // When etcd last wrote to any of its files, such as a snapshot that is arriving.
   std::filesystem::file_time_type last_written() const;

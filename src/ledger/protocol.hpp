@@ -145,7 +145,8 @@ struct Release : PeerRequest<47> {
   std::uint64_t round = 0;
   Order order = Order::stay;
   std::vector<wire::Address> members;
-  MSGPACK_DEFINE(round, order, members)
+  bool restored = false;  // the logs that start may lack committed writes
+  MSGPACK_DEFINE(round, order, members, restored)
   using Reply = Done;
 };
 

@@ -31,7 +31,10 @@ void discard_foreign_logs(std::vector<Candidate>& members) {
   }
 }
 
-bool has_all_committed(const LogEnd& log, const LogEnd& by) {
+// A backup may have been taken just before its member acknowledged more, of which `by` does not know yet.
+bool has_all_committed(const Candidate& member, const LogEnd& by) {
+  const LogEnd& log = member.log;
+  if (log.restored && !member.given_up && log.position() < by.position()) return false;
   return log.usable && log.ledger == by.ledger && log.term == by.term && log.index >= by.committed;
 }
 
@@ -78,7 +81,7 @@ void require_quorum_of_logs(const std::vector<Candidate>& ranked) {
 bool could_usurp(const Candidate& member, const Candidate& latest, int attempt) {
   if (merit(member) == merit(latest) || !member.log.few_voters) return false;
   // The fourth voter had only just been promoted, and the latest log needs both of their votes.
-  return attempt < 2 * kTriesWithLatest || latest.log.few_voters || !has_all_committed(member.log, latest.log);
+  return attempt < 2 * kTriesWithLatest || latest.log.few_voters || !has_all_committed(member, latest.log);
 }
 
 // Every other attempt starts the best quorum, with any further logs that are as late. The attempts in between take
@@ -111,7 +114,7 @@ std::vector<Order> plan_ranked(const std::vector<Candidate>& ranked, int attempt
   if (!first.log.usable) throw Error("no member's log can be read");
   const std::size_t quorum = majority_of(ranked.size());
   const std::span rest = std::span(ranked).subspan(1);
-  const auto has_its_commits = [&](const Candidate& member) { return has_all_committed(member.log, first.log); };
+  const auto has_its_commits = [&](const Candidate& member) { return has_all_committed(member, first.log); };
   // A leader sends entries before it has synced them, so a learner can be ahead of all voters, and help none.
   const bool learner_ahead = first.log.unpromoted && has_its_commits(rest.front());
   if (learner_ahead && std::ranges::all_of(rest.first(quorum), has_its_commits)) {
@@ -196,7 +199,9 @@ wire::Task<std::vector<wire::Address>> recover(wire::Loop& loop, wire::Network& 
 
   const std::vector<Order> orders = plan_recovery(candidates, attempt);
   std::vector<wire::Address> enlisted, unmanned;
+  bool restored = false;
   for (std::size_t i = 0; i < members.size(); ++i) {
+    restored |= orders[i] == Order::enlist || (orders[i] == Order::resume && candidates[i].log.restored);
     if (orders[i] != Order::enlist) continue;
     enlisted.push_back(members[i]);
     if (!halted.contains(members[i])) unmanned.push_back(members[i]);
@@ -207,12 +212,12 @@ wire::Task<std::vector<wire::Address>> recover(wire::Loop& loop, wire::Network& 
   }
   // Those that stay hear first. That proves their logs are still as they said, before anything is started without them.
   for (const Order order : {Order::stay, Order::resume, Order::found}) {
-    const Release release{{}, halt.round, order, members};
+    const Release release{{}, halt.round, order, members, restored};
     for (std::size_t i = 0; i < members.size(); ++i) {
       if (orders[i] == order && halted.contains(members[i])) co_await ask(network, members[i], release, kStepTimeout);
     }
   }
-  const Release release{{}, halt.round, Order::enlist, members};
+  const Release release{{}, halt.round, Order::enlist, members, restored};
   if (!enlisted.empty()) co_await start_enlisted(loop, network, release, enlisted, halted, attempt);
   const auto position = [](const Candidate& member) { return member.log.position(); };
   const auto latest = position(std::ranges::max(candidates, {}, position));

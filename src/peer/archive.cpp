@@ -36,6 +36,7 @@ WindowId window_in(const std::map<std::string, WindowId>& windows, const std::st
 
 Archive::Archive(cluster::Context& context, store::ReportStore& store, cluster::Bodies& bodies)
     : context_(context), store_(store), bodies_(bodies) {
+  file_deferred(store, bodies.own());
   context.router.on<cluster::Recall>([this](cluster::Recall request) { return recall(std::move(request)); });
   context.mirror.on_change([this, checked = false]() mutable {
     if (!std::exchange(checked, true)) disputes_.check_ledger();
@@ -96,7 +97,8 @@ wire::Task<> Archive::watch_saves() {
     co_await wire::sleep(context_.loop, kRetryPause);
     const std::uint64_t before = std::exchange(syncs, store_.usage().syncs);
     if (before != syncs && syncing_since_) syncing_since_ = context_.loop.now();
-    if (stuck_on_disk() || (syncing_since_ && context_.loop.now() > round_began_ + kLongestRound)) {
+    const bool is_hopeless = context_.roll.own_health().hung_disk || context_.loop.now() > round_began_ + kLongestRound;
+    if (stuck_on_disk() || (syncing_since_ && is_hopeless)) {
       context_.roll.own_health().current = false;
       stalled_ = true;
     }

@@ -25,6 +25,7 @@ class Archive {
   std::uint64_t lapses() const { return lapses_; }
   bool stuck_on_disk() const;
   bool carries_ledger() const { return disputes_.carries_ledger(); }
+  bool is_reconciled() const { return disputes_.is_reconciled(); }
 
   // The job's last report that it has, has let go or has found to be lost; or 0.
   WindowId last_held(const std::string& job) const;

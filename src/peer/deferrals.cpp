@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "peer/lineage.hpp"
+
 namespace holdup::peer {
 namespace {
 
@@ -45,6 +47,22 @@ wire::Task<bool> Deferrals::flush() try {
 ledger::Revision Deferrals::archived(ledger::Revision held) const {
   for (const auto& [job, deferral] : deferrals_) held = std::min(held, deferral.after);
   return held;
+}
+
+void file_deferred(store::ReportStore& store, const cluster::Proposals& proposals) try {
+  std::vector<store::Published> deferred;
+  for (const store::ReportStore::Range& held : store.jobs()) {
+    std::vector<store::Proposal> later = proposals.of(held.job);
+    std::erase_if(later, [&](const store::Proposal& each) { return each.window <= held.last; });
+    WindowId last = held.last;
+    for (store::Published& report : committed_among(later, nullptr)) {
+      if (report.previous != std::exchange(last, report.window)) break;
+      deferred.push_back(std::move(report));
+    }
+  }
+  store.append(deferred);
+} catch (const Error& error) {
+  spdlog::warn("cannot file the reports that it had deferred: {}", error.what());
 }
 
 }  // namespace holdup::peer

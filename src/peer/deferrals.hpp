@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "cluster/context.hpp"
+#include "cluster/proposals.hpp"
 
 namespace holdup::peer {
 
@@ -33,5 +33,9 @@ class Deferrals {
   std::map<std::string, Deferral> deferrals_;
   std::size_t deferred_bytes_ = 0;
 };
+
+// Files the reports that an earlier boot had deferred, as far as later proposals prove that they were committed. After
+// a restore, neither the ledger nor any other peer may know of them. Blocks.
+void file_deferred(store::ReportStore& store, const cluster::Proposals& proposals);
 
 }  // namespace holdup::peer

@@ -18,7 +18,8 @@ void Disputes::check_ledger() {
     if (held.last > std::max(job ? job->head : 0, context_.ledger().expired)) ahead_[held.job] = held.last;
   }
   // A store that is blind settles nothing, and is checked again.
-  carries_ledger_ = !ahead_.empty() && !store_.blind();
+  checked_ = !store_.blind();
+  carries_ledger_ = !ahead_.empty() && checked_;
   if (!ahead_.empty()) on_dispute_();
 }
 
@@ -43,6 +44,12 @@ wire::Task<bool> Disputes::settle() {
 }
 
 wire::Task<> Disputes::carry_ledger_forward() {
+  // The ledger's members cannot tell that they were restored from images of their disks.
+  if (context_.ledger().restored_revision == 0) {
+    ledger::Transaction mark{{}, {{ledger::kRestoredKey, ""}}};
+    const bool marked = co_await context_.mirror.commit(std::move(mark));
+    if (!marked) co_return;
+  }
   std::vector<wire::Task<Carried>> jobs;
   jobs.reserve(ahead_.size());
   for (const auto& [job, last] : ahead_) jobs.push_back(carry_forward(context_, store_, job, last));

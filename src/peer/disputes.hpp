@@ -18,6 +18,8 @@ class Disputes {
   bool any() const { return !ahead_.empty() || !forked_.empty(); }
   // Whether its first try at carrying the ledger forward has yet to end.
   bool carries_ledger() const { return carries_ledger_; }
+  // As in cluster::Health.
+  bool is_reconciled() const { return checked_ && ahead_.empty() && (context_.mirror.loaded() || !forked_.empty()); }
   // Looks for jobs whose last reports are later than the ledger's.
   void check_ledger();
   // The ledger's history contradicts that last report of a job.
@@ -34,7 +36,7 @@ class Disputes {
   Lineage& lineage_;
   const std::function<void()> on_dispute_;
   std::map<std::string, WindowId> ahead_, forked_;  // with their last reports here
-  bool carries_ledger_ = false;
+  bool checked_ = false, carries_ledger_ = false;
 };
 
 }  // namespace holdup::peer

@@ -33,6 +33,12 @@ std::vector<std::string> addresses_of(const Status& status, Matches matches) {
 // Why the cluster would not survive a failure that it is meant to, in words.
 inline std::vector<std::string> hazards(const Status& status) {
   std::vector<std::string> found;
+  std::ranges::transform(status.awaited_backups, std::back_inserter(found), [](const std::string& peer) {
+    return fmt::format(
+        "the ledger was restored, and reports wait for {0}, which may have later ones: restart it, or if it is gone, "
+        "`holdup admin give-up {0}`",
+        peer);
+  });
   if (!status.ready) found.push_back(fmt::format("this peer is not ready: {}", status.why_not_ready));
   for (const PeerState& peer : status.peers) {
     if (peer.address == status.self && !status.ready && !peer.disk_full) continue;

@@ -17,6 +17,7 @@
 #include "peer/last_reports.hpp"
 #include "peer/membership.hpp"
 #include "peer/mender.hpp"
+#include "peer/restoration.hpp"
 #include "peer/retrieval.hpp"
 #include "peer/steward.hpp"
 #include "replication/repair.hpp"
@@ -76,6 +77,7 @@ struct Node::Impl {
     replication::serve_windows(context, segments);
     scope.spawn(review());
     scope.spawn(keep_last_reports_whole(context, bodies.own()));
+    scope.spawn(end_restorations(context));
     scope.spawn(await_vacancy(options.start_again));
   }
 
@@ -119,6 +121,7 @@ struct Node::Impl {
       cluster::Health& health = context.roll.own_health();
       health.why_not_ready = why_not_ready();
       health.votes = member_votes();
+      health.reconciled = archive.is_reconciled();
       health.ready = health.why_not_ready.empty();
     }
   }
@@ -224,6 +227,7 @@ Status Node::status(bool with_jobs) {
                 .current = context.roll.own_health().current && context.mirror.loaded(),
                 .why_not_ready = impl_->why_not_ready()};
   status.repairing = impl_->repair.under_way();
+  status.awaited_backups = awaited_backups(context);
   status.redundancy = cluster::Redundancy(context.ledger());
   status.lineup = impl_->repair.lineup();
   status.ready = status.why_not_ready.empty();

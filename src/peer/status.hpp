@@ -78,6 +78,7 @@ struct Status {
   std::vector<Counter> counters;
   cluster::Redundancy redundancy;
   std::shared_ptr<const cluster::Keeping> keeping = std::make_shared<cluster::Keeping>();
+  std::vector<std::string> awaited_backups;  // see restoration.hpp
 
   // Whether this peer keeps the job's reports.
   bool serves(const std::string& job) const { return keeping->serves(self, job); }

@@ -123,6 +123,7 @@ def test_what_a_release_stored_outlives_a_crash_an_upgrade_and_a_lost_disk(relea
             assert not owed or all(expiry >= last_heard + 60 for expiry in expiries)
             missing = [] if expiries else old_run
             assert (report["window"], report["missing"], report["complete"]) == (window, missing, not missing)
+            assert "given_up" not in report
         assert all(later["previous"] == earlier["digest"] for earlier, later in zip(reports, reports[1:]))
         assert not any(report["complete"] and report["events"] == 0 for report in reports[len(published) :])
         if owed:

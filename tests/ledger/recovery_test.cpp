@@ -153,6 +153,18 @@ TEST(Recovery, OfFiveThatWereStillGrowingTheLatestLogStartsWithOneOther) {
   EXPECT_THAT(plan_recovery(members, 4), ElementsAre(resume, resume, resume, stay, stay));
 }
 
+TEST(Recovery, OfFiveABackupFromTheMomentOfAPromotionNeedsAnOperatorsWord) {
+  std::vector<Candidate> members = five({log_to(2, 9), log_to(2, 8), log_to(2, 3), kEmpty, kEmpty});
+  members[0].log.committed = 8;
+  members[1].log.few_voters = members[2].log.few_voters = members[1].log.restored = true;
+  for (int attempt = 0; attempt < 20; ++attempt) {
+    const std::vector<Order> orders = plan_recovery(members, attempt);
+    EXPECT_TRUE(orders[1] == stay || orders[2] == stay) << attempt;
+  }
+  members[1].given_up = true;
+  EXPECT_THAT(plan_recovery(members, 4), ElementsAre(resume, resume, resume, stay, stay));
+}
+
 TEST(Recovery, OfFiveTwoBackupsFromBeforeTheyGrewNeverStartTogether) {
   std::vector<Candidate> members = five({log_to(2, 90), log_to(2, 89), log_to(2, 88), log_to(2, 6), log_to(2, 5)});
   members[0].log.committed = 88;

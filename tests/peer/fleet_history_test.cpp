@@ -1,5 +1,4 @@
 // A fleet's reports outlast give-ups, restores and a job's long rest.
-#include "analysis/open_bugs.hpp"
 #include "peer/fleet_fixture.hpp"
 #include "peer/lineage.hpp"
 
@@ -118,6 +117,7 @@ class CopiesInTurn : public FleetHistory {
     sim::LedgerServer ledger;
     for (auto& [address, peer] : peers) {
       copies[address] = peer.disk.image();
+      for (const auto& held : peer.boot()->reports.jobs()) served[held.job] = std::max(served[held.job], held.last);
       if (address == "c") {
         ledger = stage.ledger;
         run_again("new");
@@ -131,18 +131,32 @@ class CopiesInTurn : public FleetHistory {
     ledger.observer = nullptr;  // windows are published again
     stage.ledger = ledger;
   }
-  // Once its keepers agree on one chain, from the first report to the ledger's last.
-  std::vector<store::Published> history_of(const JobState& job) {
+  // Once its keepers agree on one chain, which ends with the ledger's last report.
+  std::vector<store::Published> chain_of(const JobState& job) {
     const auto held_by = [&](const wire::Address& peer) {
       return peers.at(peer).boot()->reports.read(job.job, 0, SIZE_MAX);
     };
     std::vector<store::Published> held = held_by(keepers(job.job).front());
-    EXPECT_EQ(held.at(0).window, oracle.reports(job.job).begin()->first);
     EXPECT_EQ(held.back().window, job.published);
     EXPECT_TRUE(std::ranges::adjacent_find(held, std::not_fn(follows_on)) == held.end()) << job.job;
     for (const wire::Address& peer : keepers(job.job)) EXPECT_TRUE(pack(held_by(peer)) == pack(held)) << peer;
     return held;
   }
+  // The same, from the job's first report.
+  std::vector<store::Published> history_of(const JobState& job) {
+    std::vector<store::Published> held = chain_of(job);
+    EXPECT_EQ(held.at(0).window, oracle.reports(job.job).begin()->first);
+    return held;
+  }
+  void expect_original(const std::string& job, WindowId window) {
+    for (const wire::Address& peer : keepers(job)) {
+      EXPECT_TRUE(pack(peers.at(peer).boot()->reports.read(job, window, 1)) ==
+                  pack(std::vector{oracle.reports(job).at(window).published}))
+          << job << " on " << peer;
+    }
+  }
+
+  std::map<std::string, WindowId> served;  // each job's last report on any peer, as that was copied
 };
 
 TEST_F(CopiesInTurn, RestoreEveryReportThatAnyOfThemHas) {
@@ -187,7 +201,40 @@ TEST_F(CopiesInTurn, AreNotOvertakenWhileTheLastIsSlow) {
   const auto is_kept = [&](const store::ReportStore::Range& job) {
     return pack(last.reports.read(job.job, job.last, 1).at(0)) == pack(oracle.reports(job.job).at(job.last).published);
   };
-  EXPECT_OPEN_BUG(822, std::ranges::all_of(held, is_kept), true);
+  EXPECT_TRUE(std::ranges::all_of(held, is_kept));
+}
+
+TEST_F(CopiesInTurn, AreAllAwaitedByALedgerThatKnowsItWasRestored) {
+  stage.ledger.mark_restored();
+  for (const char* address : {"a", "b", "c"}) peers.at(address).start();
+  stage.world.run_for(5 * kSecond);
+  give_up("a");
+  give_up("b");
+  run_again("new");
+  stage.world.run_for(30 * kSecond);
+  EXPECT_THAT(hazards(*peers.at("a").status()), testing::Contains(testing::HasSubstr("reports wait for e")));
+  peers.at("d").start();
+  stage.world.run_for(30 * kSecond);
+  peers.at("e").start();
+  ASSERT_TRUE(within(60, [&] { return healthy(); }));
+  // A crash leaves no proof that the very last was committed.
+  for (const auto& [job, last] : served) expect_original(job, last - 1);
+}
+
+TEST_F(FleetHistory, AKeeperFilesWhatItHadDeferredWithoutTheLedger) {
+  sim::Machine& keeper = peers.at(keepers("job0").front());
+  const sim::Disk::Image filed = keeper.disk.image();
+  await_report("job0");
+  const WindowId proven = oracle.reports("job0").rbegin()->first;
+  sim::Disk::Image copy = keeper.disk.image();
+  await_report("job0");
+  for (const auto& [name, file] : keeper.disk.image()) copy.insert_or_assign(name, file);
+  std::erase_if(copy, [](const auto& file) { return file.first.starts_with("reports-"); });
+  copy.insert(filed.begin(), filed.end());
+  keeper.kill();
+  keeper.disk.restore(copy);
+  keeper.start();
+  EXPECT_EQ(keeper.boot()->reports.range("job0")->last, proven);
 }
 
 TEST_F(CopiesInTurn, ThatStartLateSetAsideWhatWasPublishedAgain) {
@@ -212,7 +259,21 @@ TEST_F(CopiesInTurn, RefuseAnotherHistoryUntilAnOperatorAcceptsIt) {
   const wire::Address late = keepers("new").back();
   EXPECT_THAT(peers.at(late).status()->why_not_ready, testing::HasSubstr("has lost writes"));
   give_up(late);
-  EXPECT_TRUE(within(60, [&] { return healthy(); }));
+  ASSERT_TRUE(within(60, [&] { return healthy(); }));
+  sources.clear();
+  stage.world.run_for(90 * kSecond);  // the jobs expire
+  EXPECT_THAT(peers.at(late).disk.list(), testing::Contains(testing::StartsWith("superseded")));
+  const std::vector<JobState> jobs = peers.at("a").boot()->node.status().jobs;
+  ASSERT_EQ(jobs.size(), kJobs + 1);
+  for (const JobState& job : jobs) {
+    if (job.job != "new") {
+      history_of(job);
+      continue;
+    }
+    const std::vector<store::Published> held = chain_of(job);
+    EXPECT_EQ(held.at(0).previous, 0);
+    EXPECT_GT(held.at(0).window, oracle.reports("new").rbegin()->first);
+  }
 }
 
 TEST_F(FleetHistory, AJobGoesOnFromItsLastReportAfterAllHaveAgedOut) {

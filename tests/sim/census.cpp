@@ -116,7 +116,9 @@ void Census::check_deletions(const Machine& machine) {
     if (!cluster_.oracle.serves(machine, job.name)) first = 0;
     const bool deleted = first != 0 && held && held->first > std::max(first, seen.reports_retired[job.name]);
     if (deleted && reports.lower_bound(std::max(first, seen.reports_retired[job.name]))->first < held->first)
-      break_promise(fmt::format("{} has deleted reports that were not retired", machine.address), job.name, first);
+      break_promise(fmt::format("{} has deleted reports that were not retired, up to window {}", machine.address,
+                                Stage::since_start(held->first - 1)),
+                    job.name, std::max(first, seen.reports_retired[job.name]));
     first = held ? held->first : 0;
 
     for (const auto& [window, report] : reports) {

@@ -311,6 +311,7 @@ class Upkeep {
     stage_.tell("all peers are restored");
     backups.ledger.observer = nullptr;
     stage_.ledger = backups.ledger;
+    stage_.ledger.mark_restored();
     is_restored_ = true;
     std::map<std::string, WindowId> latest;
     for (Machine* machine : cluster_.members()) {

@@ -16,6 +16,8 @@ class LedgerServer {
   const std::map<std::string, ledger::Write>& contents() const { return contents_; }
   // Followers that are behind now will get a snapshot.
   void compact() { compacted_ = revision(); }
+  // As its members do that find their files to be copies.
+  void mark_restored() { apply({{}, {{ledger::kRestoredKey, ""}}}); }
 
   std::uint64_t number = 1;
   int outages = 0;               // it answers only while this is 0
