@@ -7,11 +7,14 @@ namespace {
 
 constexpr std::size_t kClaimsKept = 12, kPiecesInAClaim = 8;
 
-// A fault keeps its claim as its extent becomes clearer, but not if it turns out to be of another kind.
+// A fault keeps its claim as its extent becomes clearer, but not if it turns out to be of another kind. Nor does it
+// go to another machine, whose finding stands for all that have always been slow.
 bool is_for(const Claim& claim, const Finding& finding) {
   const bool same_kind =
       claim.culprit.kind == finding.culprit.kind || (claim.culprit.in_network() && finding.culprit.in_network());
-  return same_kind && finding.overlaps({.culprit = claim.culprit, .pieces = claim.pieces});
+  const bool is_another_worker = finding.culprit.kind == Trouble::slow_worker && finding.culprit.worker != kNobody &&
+                                 finding.culprit != claim.culprit && std::ranges::count(claim.pieces, finding.witness) == 0;
+  return same_kind && !is_another_worker && finding.overlaps({.culprit = claim.culprit, .pieces = claim.pieces});
 }
 
 // Its vital signs show what the machine, and not the work, takes from it.
@@ -69,22 +72,70 @@ bool has_ceased(const Past& next, const Finding& finding) {
   return finding.evidence.in_thousandths() && stage != next.stages.end() && stage->second.unseen > 0;
 }
 
-// A core that is slow for no measured cause often recovers. So does any machine, where others slow down and recover.
-// The incident may have begun long before, on another machine.
-bool may_pass(const Verdict& verdict, const Finding& finding, const Claim& claim) {
+// Whether a worker has just become as quick as its like again, with no confirmed finding about it.
+bool shows_a_recovery(const Case& now, const Past& next) {
+  for (const auto& [op, before] : now.before.stages) {
+    const auto stage = next.stages.find(op);
+    if (stage == next.stages.end() || !before.counts_records) continue;
+    for (const auto& [id, slow] : before.instances) {
+      if (slow.slow_runs < kManyRuns || of_window(slow.busy) < kLeastActive) continue;
+      const auto quick = stage->second.instances.find(id);
+      if (quick != stage->second.instances.end() && quick->second.slow_runs == 0 && quick->second.cost > 0 &&
+          slow.cost >= times(quick->second.cost, kMarked) &&
+          !was_confirmed(now, {.culprit{Trouble::slow_worker}, .witness{id, kNobody}, .pieces{{id, kNobody}}}))
+        return true;
+    }
+  }
+  return false;
+}
+
+void count_recoveries(const Case& now, Past& next) {
+  WorkPast& work = next.work;
+  work.since_recovery = shows_a_recovery(now, next) ? 0 : std::min(work.since_recovery, kIncidentGap) + 1;
+  if (work.since_recovery == 0) work.recoveries = std::min(work.recoveries, kSpells - 1) + 1;
+  if (work.since_recovery > kIncidentGap) work.recoveries = 0;
+}
+
+// Whether the job's machines have recovered from such a slowness. Where any do, it may be one that a busy neighbour
+// gives a core.
+bool has_passed_before(const Past& next, const Finding& finding) {
+  const auto was_as_slow = [&](Ratio slowness) { return finding.slowness <= slowness + log_of(kMarked); };
   const auto has_recovery = [&](const std::vector<RunnerUp>& window) {
     return std::ranges::any_of(window, [&](const RunnerUp& gone) {
-      return gone.witness.second == kNobody && gone.excess >= kAllowance / 2 &&
-             gone.slowness >= std::max(log_of(kMarked), claim.slowness / 3) &&
+      return gone.witness.second == kNobody && gone.excess >= kAllowance / 2 && was_as_slow(gone.slowness) &&
              std::ranges::count(finding.pieces, gone.witness) == 0;
     });
   };
-  const bool others_recover =
-      verdict.next.passed.count > 0 || std::ranges::count_if(verdict.next.noise, has_recovery) >= kSpells;
-  const bool is_young = claim.named < kLasting && (finding.cause == Cause::slow_core || others_recover);
-  // The job may stay slower for a while after the machine has recovered.
-  const bool recovers = &finding == verdict.findings.data() && verdict.fading;
-  return (claim.slowness > 0 && (is_young || recovers)) || (claim.is_confirmed() && !claim.witnessed);
+  return (next.work.recoveries >= kSpells && finding.slowness < log_of(kSlowestCore)) ||
+         (next.passed.count > 0 && was_as_slow(next.passed.slowness)) ||
+         std::ranges::count_if(next.noise, has_recovery) >= kSpells;
+}
+
+// Its test has had more against it than for it lately. The job may stay slower for a while after a machine recovers.
+bool is_recovering(const Past& next, const Finding& finding) {
+  return !finding.certain && std::ranges::any_of(next.tracks, [&](const Track& track) {
+    return track.doubt >= kClear / 2 && track.finding().culprit == finding.culprit;
+  });
+}
+
+// A core that is slow for no measured cause often recovers. The incident may have begun long before, on another
+// machine.
+bool may_pass(const Verdict& verdict, const Finding& finding, const Claim& claim) {
+  const bool is_young =
+      claim.named < kLasting && (finding.cause == Cause::slow_core || has_passed_before(verdict.next, finding));
+  const bool fades = &finding == verdict.findings.data() && verdict.fading;
+  return (claim.slowness > 0 && (is_young || fades)) || is_recovering(verdict.next, finding) ||
+         (claim.is_confirmed() && !claim.witnessed);
+}
+
+// A job that works off a backlog loses no time, though its results are late. All of its workers are flat out then, so
+// the path goes to whichever is a little slower or further behind.
+bool only_holds_a_backlog(const Verdict& verdict, const Finding& finding, const Claim& claim) {
+  const Trouble kind = finding.culprit.kind;
+  const bool is_slight =
+      kind == Trouble::skew || (kind == Trouble::slow_worker && finding.slowness < log_of(kSlowestCore));
+  return claim.came_later && is_slight && !finding.is_fitful() && !finding.certain && !verdict.falls_behind &&
+         verdict.symptom.throughput >= kNotable;
 }
 
 void note_if_passed(const Claim& claim, PassedLeads& passed) {
@@ -113,12 +164,15 @@ void confirm_findings(const Case& now, Verdict& verdict) {
   std::vector<Claim> earlier = now.before.claims;
   PassedLeads& passed = verdict.next.passed;
   if (++passed.since_last > kIncidentGap) passed = {};
+  count_recoveries(now, verdict.next);
   const auto confirm = [&](Finding& finding) {
     // What the job lost before anything was named goes to what is named first.
     const Ratio unclaimed = claims.empty() && !is_standing(finding) ? now.before.unclaimed : 0;
     Claim& claim = claims.emplace_back(Claim{finding.culprit, finding.pieces, unclaimed, 0, 1, bare_slowness(finding)});
+    claim.came_later = now.before.harm.holds;
     for (const Claim& before : now.before.claims) {
       if (!is_for(before, finding)) continue;
+      claim.came_later &= before.came_later;
       claim.lost = std::max(claim.lost, before.lost);
       claim.witnessed |= before.witnessed;
       claim.named = std::clamp(before.named + 1, claim.named, kLasting);
@@ -127,7 +181,7 @@ void confirm_findings(const Case& now, Verdict& verdict) {
     std::erase_if(earlier, [&](const Claim& before) { return is_for(before, finding); });
     if (finding.has_shrunk() && is_only_scaled_down(verdict)) claim.lost = 0;
     if (!claim.is_confirmed()) {
-      claim.lost = add_loss(claim.lost, loss_under(now, verdict, finding));
+      claim.lost = add_loss(claim.lost, only_holds_a_backlog(verdict, finding, claim) ? 0 : loss_under(now, verdict, finding));
       if (is_one_of_the_crowd(passed, claim)) claim.lost = std::min(claim.lost, kConfirmed - 1);
     }
     claim.pieces.resize(std::min(claim.pieces.size(), kPiecesInAClaim));

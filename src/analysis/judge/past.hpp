@@ -186,9 +186,10 @@ struct Claim {
   int named = 0;           // windows for which it has been one, up to kLasting
   Ratio slowness = 0;      // its worst, if it is a machine that is slow for no measured cause
   bool witnessed = false;  // its operator has run in a window in which it was confirmed
+  bool came_later = false;  // than the harm that the job still has
 
   bool is_confirmed() const { return lost >= kConfirmed; }
-  MSGPACK_DEFINE(culprit, pieces, lost, unnamed, named, slowness, witnessed)
+  MSGPACK_DEFINE(culprit, pieces, lost, unnamed, named, slowness, witnessed, came_later)
 };
 
 // The slow machines that were leads, and recovered before the job had lost time under them.

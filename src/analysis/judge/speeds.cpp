@@ -55,7 +55,7 @@ void time_runs(const OpUse& use, bool counted, bool named, Instance& instance) {
   instance.longest = use.done_longest;
   // Short runs beside a long one add little to what that shows.
   instance.slow_runs = static_cast<int>(
-      std::min<std::int64_t>(instance.slow_runs + scale(use.done_time, 1, use.done_longest), kTrustAfter));
+      std::min<std::int64_t>(instance.slow_runs + scale(use.done_time + use.done_longest / 3, 1, use.done_longest), kTrustAfter));
   instance.age = 0;
 }
 

@@ -92,8 +92,10 @@ struct WorkPast {
   // The path's time in collectives that all have entered, in a window: over about a step, and while the job was well.
   Nanos in_collectives = 0, usual_in_collectives = 0;
   std::map<std::string, Replies> replies;  // by operator
+  // The windows in which a slow worker has lately recovered by itself, on the path or off it; and those since the last.
+  int recoveries = 0, since_recovery = 0;
 
-  MSGPACK_DEFINE(visits, newcomers, in_collectives, usual_in_collectives, replies)
+  MSGPACK_DEFINE(visits, newcomers, in_collectives, usual_in_collectives, replies, recoveries, since_recovery)
 };
 
 }  // namespace holdup::analysis
