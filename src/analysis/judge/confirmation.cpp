@@ -13,7 +13,8 @@ bool is_for(const Claim& claim, const Finding& finding) {
   const bool same_kind =
       claim.culprit.kind == finding.culprit.kind || (claim.culprit.in_network() && finding.culprit.in_network());
   const bool is_another_worker = finding.culprit.kind == Trouble::slow_worker && finding.culprit.worker != kNobody &&
-                                 finding.culprit != claim.culprit && std::ranges::count(claim.pieces, finding.witness) == 0;
+                                 finding.culprit != claim.culprit &&
+                                 std::ranges::count(claim.pieces, finding.witness) == 0;
   return same_kind && !is_another_worker && finding.overlaps({.culprit = claim.culprit, .pieces = claim.pieces});
 }
 
@@ -134,8 +135,8 @@ bool only_holds_a_backlog(const Verdict& verdict, const Finding& finding, const 
   const Trouble kind = finding.culprit.kind;
   const bool is_slight =
       kind == Trouble::skew || (kind == Trouble::slow_worker && finding.slowness < log_of(kSlowestCore));
-  return claim.came_later && is_slight && !finding.is_fitful() && !finding.certain && !verdict.falls_behind &&
-         verdict.symptom.throughput >= kNotable;
+  return claim.came_later && claim.named < kLasting && is_slight && !finding.is_fitful() && !finding.certain &&
+         !verdict.falls_behind && verdict.symptom.throughput >= kNotable;
 }
 
 void note_if_passed(const Claim& claim, PassedLeads& passed) {
@@ -169,7 +170,7 @@ void confirm_findings(const Case& now, Verdict& verdict) {
     // What the job lost before anything was named goes to what is named first.
     const Ratio unclaimed = claims.empty() && !is_standing(finding) ? now.before.unclaimed : 0;
     Claim& claim = claims.emplace_back(Claim{finding.culprit, finding.pieces, unclaimed, 0, 1, bare_slowness(finding)});
-    claim.came_later = now.before.harm.holds;
+    claim.came_later = now.before.harm.holds || std::ranges::any_of(now.before.claims, &Claim::is_confirmed);
     for (const Claim& before : now.before.claims) {
       if (!is_for(before, finding)) continue;
       claim.came_later &= before.came_later;
@@ -181,7 +182,8 @@ void confirm_findings(const Case& now, Verdict& verdict) {
     std::erase_if(earlier, [&](const Claim& before) { return is_for(before, finding); });
     if (finding.has_shrunk() && is_only_scaled_down(verdict)) claim.lost = 0;
     if (!claim.is_confirmed()) {
-      claim.lost = add_loss(claim.lost, only_holds_a_backlog(verdict, finding, claim) ? 0 : loss_under(now, verdict, finding));
+      claim.lost =
+          add_loss(claim.lost, only_holds_a_backlog(verdict, finding, claim) ? 0 : loss_under(now, verdict, finding));
       if (is_one_of_the_crowd(passed, claim)) claim.lost = std::min(claim.lost, kConfirmed - 1);
     }
     claim.pieces.resize(std::min(claim.pieces.size(), kPiecesInAClaim));

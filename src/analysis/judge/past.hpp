@@ -181,11 +181,11 @@ struct Track {
 struct Claim {
   Culprit culprit;
   std::vector<PieceId> pieces;
-  Ratio lost = 0;          // windows
-  int unnamed = 0;         // windows since it was last a finding
-  int named = 0;           // windows for which it has been one, up to kLasting
-  Ratio slowness = 0;      // its worst, if it is a machine that is slow for no measured cause
-  bool witnessed = false;  // its operator has run in a window in which it was confirmed
+  Ratio lost = 0;           // windows
+  int unnamed = 0;          // windows since it was last a finding
+  int named = 0;            // windows for which it has been one, up to kLasting
+  Ratio slowness = 0;       // its worst, if it is a machine that is slow for no measured cause
+  bool witnessed = false;   // its operator has run in a window in which it was confirmed
   bool came_later = false;  // than the harm that the job still has
 
   bool is_confirmed() const { return lost >= kConfirmed; }

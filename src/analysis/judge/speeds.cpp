@@ -54,8 +54,8 @@ void time_runs(const OpUse& use, bool counted, bool named, Instance& instance) {
   instance.size = scale(units, 1000, std::max<std::int64_t>(runs, 1));
   instance.longest = use.done_longest;
   // Short runs beside a long one add little to what that shows.
-  instance.slow_runs = static_cast<int>(
-      std::min<std::int64_t>(instance.slow_runs + scale(use.done_time + use.done_longest / 3, 1, use.done_longest), kTrustAfter));
+  instance.slow_runs = static_cast<int>(std::min<std::int64_t>(
+      instance.slow_runs + scale(use.done_time + use.done_longest / 3, 1, use.done_longest), kTrustAfter));
   instance.age = 0;
 }
 
