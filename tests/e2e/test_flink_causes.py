@@ -228,6 +228,23 @@ def test_restored_buffers_are_told_from_numbers_that_have_wrapped(tmp_path: Path
     assert printed.split() == ["restored", "0", "restored", "1", str(2**31 - 1), str(2**31)]
 
 
+def reply_times(tmp_path: Path, *arguments: object) -> list[int]:
+    return [int(ms) for ms in run_beside_the_agent(tmp_path, "Requests", *map(str, arguments)).split()]
+
+
+@pytest.mark.parametrize(
+    "order, every, last_ms",
+    [("unordered", 1, 10_000), ("unordered", 2, 10_000), ("ordered", 9999, 10_000), ("unordered", 9999, 20)],
+)
+def test_unanswered_requests_count_for_what_they_delay(tmp_path: Path, order: str, every: int, last_ms: int) -> None:
+    times = reply_times(tmp_path, order, 10_000, every, 10**6)
+    assert times[1:9] == [20] * 8 and times[-1] == pytest.approx(last_ms, rel=0.15)
+
+
+def test_the_quick_first_answers_are_not_told_alone(tmp_path: Path) -> None:
+    assert set(reply_times(tmp_path, "unordered", 0, 2, 5000)) == {0, 2510}
+
+
 def test_a_wide_jobs_receivers_take_no_quadratic_work(tmp_path: Path) -> None:
     printed = run_beside_the_agent(tmp_path, "WideJob", str(WIDE))
     allocated, sent_to_task_managers, _ = map(int, printed.split()[-3:])

@@ -65,7 +65,7 @@ class LagTeller : Teller {
   Words replies() const {
     const std::string who = culprit_.worker == kNobody ? fmt::format("Operator {}", split_op(finding_.op).op)
                                                        : capitalised_worker(now_, culprit_.worker);
-    return {fmt::format("{} has its asynchronous requests answered in {}, where {} is usual, so results come late.",
+    return {fmt::format("{} waits {} for answers to asynchronous requests, where {} is usual, so results come late.",
                         who, duration(evidence_.value * kMillisecond),
                         evidence_.typical == 0 ? "under 1 ms" : duration(evidence_.typical * kMillisecond)),
             "Check the system that it calls, its client, and the way to it.", kNoRestart};

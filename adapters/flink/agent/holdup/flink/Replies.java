@@ -1,33 +1,96 @@
 package holdup.flink;
 
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
 
 /** How long outside systems take to answer a subtask's asynchronous requests. Any thread may bring an answer. */
 public final class Replies {
   private static final long AVERAGED_OVER_NS = 900_000_000;
+  private static final int READINGS_REMEMBERED = 32;
 
+  private final LongSupplier clock;
+  private final Set<Request> unanswered = ConcurrentHashMap.newKeySet();
   private final LongAdder answered = new LongAdder();
   private final LongAdder tookNs = new LongAdder();
-  private long since = System.nanoTime();
+  private final LongAccumulator longestNs = new LongAccumulator(Math::max, 0);
+  private long latelyLongestNs;
+  private Long firstAnswersBy;
+  private long since;
   private long meanNs;
 
-  /** The result is to be run when the request has been answered. */
-  public Runnable asked() {
-    final long began = System.nanoTime();
-    return () -> {
-      tookNs.add(System.nanoTime() - began);
-      answered.increment();
-    };
+  Replies(LongSupplier clock) {
+    this.clock = clock;
+    since = clock.getAsLong();
   }
 
-  /** Of about the last whole second, or 0 if that had no answer. One thread at a time may ask. */
+  /** The result is to be run when the request has been answered. An `ordered` one holds later answers back. */
+  public Runnable asked(boolean ordered) {
+    final Request request = new Request(ordered);
+    unanswered.add(request);
+    return request;
+  }
+
+  /** Of about the last whole second, or 0 if that shows nothing. One thread at a time may ask. */
   long readMeanNs() {
-    final long now = System.nanoTime();
+    final long now = clock.getAsLong();
     if (now - since >= AVERAGED_OVER_NS) {
-      final long count = answered.sumThenReset();
-      meanNs = count == 0 ? 0 : tookNs.sumThenReset() / count;
+      meanNs = measure(now);
       since = now;
     }
     return meanNs;
+  }
+
+  private long measure(long now) {
+    final long count = answered.sumThenReset();
+    final long answeredInNs = count == 0 ? 0 : tookNs.sumThenReset() / count;
+    if (count > 0) {
+      latelyLongestNs = Math.max(longestNs.getThenReset(), latelyLongestNs - latelyLongestNs / READINGS_REMEMBERED);
+      firstAnswersBy = firstAnswersBy == null ? now : firstAnswersBy;
+    }
+    // The quick answers come first, and alone they would be learnt as the usual.
+    if (firstAnswersBy == null || unanswered.stream().anyMatch(request -> request.began - firstAnswersBy < 0)) {
+      return 0;
+    }
+    return Math.max(answeredInNs, overdueNs(now, count));
+  }
+
+  // A request that is never answered must count too. By Little's law, those that are overdue add their number, divided
+  // by the rate of answers, to the mean.
+  private long overdueNs(long now, long answers) {
+    long overdue = 0;
+    long oldestNs = 0;
+    long heldNs = 0;
+    for (Request request : unanswered) {
+      final long ageNs = now - request.began;
+      if (ageNs > Math.max(AVERAGED_OVER_NS, 2 * latelyLongestNs)) {
+        overdue++;
+        oldestNs = Math.max(oldestNs, ageNs);
+        heldNs = Math.max(heldNs, request.ordered ? ageNs : 0);
+      }
+    }
+    return answers == 0 ? oldestNs : Math.max(heldNs, Math.min(oldestNs, overdue * (now - since) / answers));
+  }
+
+  private final class Request implements Runnable {
+    final long began = clock.getAsLong();
+    final boolean ordered;
+
+    Request(boolean ordered) {
+      this.ordered = ordered;
+    }
+
+    // A late answer may follow a timeout's.
+    @Override
+    public void run() {
+      if (unanswered.remove(this)) {
+        final long took = clock.getAsLong() - began;
+        tookNs.add(took);
+        longestNs.accumulate(took);
+        answered.increment();
+      }
+    }
   }
 }

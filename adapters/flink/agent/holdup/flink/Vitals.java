@@ -17,7 +17,7 @@ public final class Vitals {
   private final Thread thread = Thread.currentThread();
   private final int kernelThread = Worker.thisThread();
   private final Map<Object, Long> uploads = new ConcurrentHashMap<>();
-  private final Replies replies = new Replies();
+  private final Replies replies = new Replies(System::nanoTime);
   private volatile Chain chain;
   private volatile Sources sources;
   private Counter recordsOut;

@@ -10,7 +10,6 @@ import holdup.flink.Vitals;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import net.bytebuddy.asm.Advice.Argument;
 import net.bytebuddy.asm.Advice.FieldValue;
 import net.bytebuddy.asm.Advice.OnMethodEnter;
@@ -185,19 +184,21 @@ final class Advices {
 
   interface Ask {
     @OnMethodExit(suppress = Throwable.class)
-    static void exit(@This Object request) {
+    static void exit(@This Object request, @FieldValue("resultFuture") Object entry) {
       final Subtask subtask = Hooks.current();
       if (subtask != null) {
-        ((Tagged) request).holdupTag(subtask.vitals().replies().asked());
+        // The unordered queue has a subclass of its own. Neither class is public.
+        final boolean ordered = entry.getClass().getName().endsWith(".StreamRecordQueueEntry");
+        ((Tagged) request).holdupTag(subtask.vitals().replies().asked(ordered));
       }
     }
   }
 
   interface TakeReply {
     @OnMethodEnter(suppress = Throwable.class)
-    static void enter(@This Object request, @FieldValue("completed") AtomicBoolean isRepeat) {
+    static void enter(@This Object request) {
       final Runnable count = (Runnable) ((Tagged) request).holdupTag();
-      if (count != null && !isRepeat.get()) {
+      if (count != null) {
         count.run();
       }
     }

@@ -1,0 +1,31 @@
+package holdup.flink;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Prints each second's time of a reply, in ms, for 100 requests a second that take 20 ms. From FROM_MS on, one in EVERY
+ * takes SLOW_MS.  Usage: Requests {ordered | unordered} FROM_MS EVERY SLOW_MS
+ */
+public final class Requests {
+  private static long ms;
+
+  private Requests() {}
+
+  public static void main(String[] arguments) {
+    final long from = Long.parseLong(arguments[1]);
+    final Replies replies = new Replies(() -> ms * 1_000_000);
+    final Map<Long, List<Runnable>> due = new HashMap<>();
+    for (ms = 10; ms <= 20_000; ms += 10) {
+      final boolean isSlow = ms >= from && (ms - from) / 10 % Long.parseLong(arguments[2]) == 0;
+      due.computeIfAbsent(ms + (isSlow ? Long.parseLong(arguments[3]) : 20), time -> new ArrayList<>())
+          .add(replies.asked("ordered".equals(arguments[0])));
+      due.getOrDefault(ms, List.of()).forEach(Runnable::run);
+      if (ms % 1_000 == 0) {
+        System.out.println(replies.readMeanNs() / 1_000_000);
+      }
+    }
+  }
+}
