@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import subprocess
 import time
 import zipfile
@@ -78,6 +79,16 @@ def test_a_job_with_a_malformed_setting_runs_as_if_turned_off(setting: dict[str,
 def test_every_event_is_counted_beside_a_reader_of_the_time_and_after_a_stack_overflow() -> None:
     nobody = {"HOLDUP_CLUSTER": f"127.0.0.1:{free_ports(1)}"}
     assert java(os.environ | nobody, PROGRAMS / "Mishaps.java").split() == ["100000", "0", "100000"]
+
+
+def test_a_close_waits_only_for_its_own_jobs_readers_that_are_under_way(tmp_path: Path) -> None:
+    binding, program = ROOT / "adapters/java", tmp_path / "clock_readers"
+    jni = Path(str(shutil.which("javac"))).resolve().parents[1] / "include"
+    subprocess.run(["javac", "-h", tmp_path, "-d", tmp_path, binding / "src/holdup/Native.java"], check=True)
+    headers = [f"-I{path}" for path in (ROOT / "include", binding / "native", tmp_path, jni, jni / "linux")]
+    sources = binding / "native/clock.c", PROGRAMS / "clock_readers.c"
+    subprocess.run(["gcc", "-pthread", *headers, *sources, "-o", program], check=True)
+    assert subprocess.check_output([program], text=True, timeout=30).split() == ["idle", "read", "busy"]
 
 
 def test_output_files_and_status_are_the_same(shared_cluster: Cluster, tmp_path: Path) -> None:

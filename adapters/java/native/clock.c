@@ -6,34 +6,42 @@
 
 #include "native.h"
 
-/* A job's clock is a pointer to it. A reader may come at any time, so those eight bytes are never freed. */
-typedef _Atomic(holdup_job*) Clock;
+enum { kCounts = 32 };
 
-/* How many threads are reading any clock. There are many counts, so that threads seldom share a cache line. */
-enum { kCounts = 256 };
-static struct {
-  alignas(64) atomic_int readers;
-} counts[kCounts];
+/* A reader may come at any time, so a clock is never freed. */
+typedef struct {
+  _Atomic(holdup_job*) job;
+  /* How many threads are reading it. There are many counts, so that threads seldom share a cache line. */
+  struct {
+    alignas(64) atomic_int readers;
+  } counts[kCounts];
+} Clock;
+
 static atomic_uint threads;
-static _Thread_local atomic_int* own_count;
+static _Thread_local unsigned thread_number;
 
 NATIVE(jlong, openClock, jlong job) {
-  Clock* clock = malloc(sizeof *clock);
-  if (clock != NULL) atomic_init(clock, (holdup_job*)job);
+  Clock* clock = aligned_alloc(alignof(Clock), sizeof *clock);
+  if (clock != NULL) *clock = (Clock){.job = (holdup_job*)job};
   return (jlong)clock;
 }
 
-NATIVE(jlong, now, jlong clock) {
-  if (own_count == NULL) own_count = &counts[threads++ % kCounts].readers;
-  ++*own_count;
-  const jlong now = holdup_now(*(Clock*)clock);
-  --*own_count;
+NATIVE(jlong, now, jlong handle) {
+  Clock* clock = (Clock*)handle;
+  /* Later readers stay out of the counts, or those might never fall to zero. */
+  if (clock->job == NULL) return 0;
+  if (thread_number == 0) thread_number = ++threads;
+  atomic_int* readers = &clock->counts[thread_number % kCounts].readers;
+  ++*readers;
+  const jlong now = holdup_now(clock->job);
+  --*readers;
   return now;
 }
 
-NATIVE(void, stopClock, jlong clock) {
-  *(Clock*)clock = NULL;
+NATIVE(void, stopClock, jlong handle) {
+  Clock* clock = (Clock*)handle;
+  clock->job = NULL;
   for (int i = 0; i < kCounts; ++i) {
-    while (counts[i].readers != 0) sched_yield();
+    while (clock->counts[i].readers != 0) sched_yield();
   }
 }
