@@ -114,6 +114,20 @@ def test_a_stage_of_pyspark_keeps_its_name(shared_cluster: Cluster, tmp_path: Pa
     assert {op for op in ops if op.startswith("stage ")} == {"stage count at <unknown>:0"}
 
 
+@pytest.mark.parametrize("version", [OLDER, NEWEST])
+def test_queries_that_differ_only_in_values_share_a_stage(
+    shared_cluster: Cluster, tmp_path: Path, version: str
+) -> None:
+    job = f"tenants-{version}"
+    with Spark(tmp_path, shared_cluster.environment, version) as spark:
+        spark.submit(job, "local[1]", [ROOT / "tests/data/spark/tenants.py", tmp_path / "out"])
+        wait_for(lambda: "\nrests\n" in spark.log(job), "its queries", PATIENCE_S)
+        events = events_so_far(shared_cluster, job, tmp_path / "trace.jsonl")
+    rounds = {event["round"]: event["op"] for event in events if {"op", "round"} < set(event)}
+    stages = [op for _, op in sorted(rounds.items())]
+    assert len(set(stages)) == 8 and stages == 3 * stages[:8]
+
+
 def test_every_task_record_and_message_of_a_query_is_recorded(shared_cluster: Cluster, tmp_path: Path) -> None:
     with Spark(tmp_path, shared_cluster.environment, OLDER) as spark:
         spark.set_faults("rest")

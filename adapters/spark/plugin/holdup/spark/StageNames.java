@@ -29,7 +29,8 @@ final class StageNames {
     final Set<String> operations = new HashSet<>();
     final List<RDDInfo> rdds = Scala.seq(stage, "rddInfos", RDDInfo.class);
     for (RDDInfo rdd : rdds) {
-      operations.add((rdd.scope().isDefined() ? rdd.scope().get().name() : "") + steady(rdd.callSite()));
+      final String scope = rdd.scope().isDefined() ? rdd.scope().get().name() : "";
+      operations.add(Plans.withoutValues(scope) + steady(rdd.callSite()));
     }
     final List<Object> shape =
         List.of(site, operations.hashCode(), stage.shuffleDepId().isDefined(), query == null ? 0 : query.plan);
