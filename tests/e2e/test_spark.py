@@ -201,15 +201,19 @@ def test_the_driver_learns_what_its_listener_missed(shared_cluster: Cluster, tmp
     assert any(event.get("op") == "stage without a name" for event in events)
 
 
-@pytest.mark.parametrize("status, how", [(0, "at-once"), (1, "at-once"), (1, "stopped"), (1, "slowly")])
+@pytest.mark.parametrize("status, how", [(0, "at-once"), (0, "slowly"), (1, "at-once"), (1, "stopped"), (1, "slowly")])
 def test_a_python_program_that_starts_spark_ends_only_if_it_succeeds(
     shared_cluster: Cluster, tmp_path: Path, status: int, how: str
 ) -> None:
+    ended: dict[int, bool] = {}
+
+    # The slot ends before the driver, which waits for Python, and a report has no row for one that ended earlier.
     def is_over(report: Json) -> bool:
-        rows = {row["worker"]: row.get("ended", False) for row in report["workers"]}
-        # A failure is known only when Python has exited, which may be in a later window.
-        is_known = report["missing"] or (status == 0 and rows.get(0))
-        return bool(is_known) and len(rows) > 1 - status and all(ended for worker, ended in rows.items() if worker != 0)
+        ended.update({row["worker"]: row.get("ended", False) for row in report["workers"]})
+        # Only a program that stops Spark itself has ended the driver before it fails.
+        assert status == 0 or how == "stopped" or not ended.get(0)
+        is_known = report["missing"] or (status == 0 and ended.get(0))
+        return bool(is_known) and {is_ended for worker, is_ended in ended.items() if worker != 0} == {True}
 
     with Spark(tmp_path, shared_cluster.environment, OLDER) as spark:
         # It is not collected meanwhile, as older kernels then forget its status.
