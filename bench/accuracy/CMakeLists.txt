@@ -6,7 +6,7 @@ target_include_directories(accuracy_suite INTERFACE ${PROJECT_SOURCE_DIR}/bench)
 target_link_libraries(accuracy_suite PUBLIC holdup_traces holdup_wire PRIVATE nlohmann_json::nlohmann_json)
 
 add_executable(accuracy main.cpp)
-target_link_libraries(accuracy PRIVATE accuracy_suite)
+target_link_libraries(accuracy PRIVATE accuracy_suite nlohmann_json::nlohmann_json)
 # With a sanitizer, GCC 12 warns about the inside of <regex>.
 target_compile_options(accuracy PRIVATE -Wno-maybe-uninitialized)
 
@@ -45,6 +45,9 @@ if(NOT HOLDUP_SANITIZE)
   never_says(975_a_backlog_confirms_no_worker "slow_worker[^:]* confirmed" --random 1 --first-seed 110000774 --mixed --tell 50)
   never_says(976_a_claim_stays_with_its_machine " restart cause" --random 1 --first-seed 110001775 --mixed --tell 50)
   never_says(977_a_gross_straggler_is_no_spell "OWED[^:]*confirmed cause" --random 1 --first-seed 110001984 --mixed --tell 50)
+  never_says(964_a_hang_after_a_chore_gets_no_all_clear "6[2-9] [^:]* fine/[a-z]* none" --random 1 --first-seed 99100080
+             --changes --tell 50)
+  never_says(515_larger_batches_beside_a_tree " false +[a-z]+/" --random 1 --first-seed 99100135 --changes --tell 50)
   # Until window 10, only one of the worker's links has carried a message and its answer.
   never_says(36_clock_step "[12][0-9] (wrong|silent|stale)|from=4|1[0-8] [a-z]+ +none" /b26f683c)
   never_says(abandoned_link_is_no_hot_key "wrong-machine|confirmed cause" --random 1 --mixed --first-seed 45001089)
@@ -112,6 +115,10 @@ if(NOT HOLDUP_SANITIZE)
     set_tests_properties(accuracy_open_${name} PROPERTIES PASS_REGULAR_EXPRESSION ${shown})
   endfunction()
   open_bug(67_quick "wrong from" /w4,)
+  open_bug(963_pauses_that_no_path_meets "false-none from" --random 1 --first-seed 99010297 --mixed --tell 50)
+  open_bug(964_chores_keep_a_job_without_outputs_unsettled "not confirmed in time" --random 1 --first-seed 99100080
+           --changes --tell 50)
+  open_bug(965_slow_machines_draw_a_chore_out "other-wrong from" --random 1 --first-seed 99100042 --changes --tell 50)
   open_bug(960_a_millisecond_more_of_latency "false-none from" --random 1 --first-seed 98000039 --interludes --tell 50)
   open_bug(331_first_noisy_host "needless restart advised" --random 1 --first-seed 110001712 --mixed --tell 50)
   open_bug(340_advice_outlasts_its_fault "stale from" --random 1 --first-seed 93000061 --tasks --elastic --tell 50)

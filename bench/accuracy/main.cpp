@@ -2,10 +2,13 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <iostream>
+#include <nlohmann/json.hpp>
 #include <regex>
 #include <thread>
 
 #include "base/error.hpp"
+#include "contradictions.hpp"
 #include "grammar/command.hpp"
 #include "print.hpp"
 #include "product.hpp"
@@ -20,7 +23,7 @@ struct Options {
   std::string filter, directory;
   unsigned threads = std::clamp(std::thread::hardware_concurrency(), 1U, 8U);
   std::size_t misaccusations = 0;  // the most that pass
-  bool show = false, failures = false;
+  bool show = false, failures = false, proofread = false;
 };
 
 std::vector<Case> filtered_cases(const Options& options) {
@@ -105,6 +108,17 @@ bool run_random(const Options& options) {
   return true;
 }
 
+// Returns whether none of them contradicts itself.
+bool proofread(std::istream& reports) {
+  Proofreader proofreader;
+  std::vector<Verdict> verdicts;
+  for (std::string line; std::getline(reports, line);)
+    verdicts.emplace_back().contradiction = proofreader.read(nlohmann::json::parse(line));
+  const std::string found = list_contradictions("the input", verdicts);
+  fmt::print("{}", found);
+  return found.empty();
+}
+
 // Each gives a seed another job than the plain grammar does, so none is the default.
 void add_grammars(CLI::App& app, grammar::Grammar& chosen, CLI::Option* jobs) {
   using enum grammar::Grammar;
@@ -117,6 +131,7 @@ void add_grammars(CLI::App& app, grammar::Grammar& chosen, CLI::Option* jobs) {
       {lasting, "--lasting", "Let each fault last for minutes"},
       {lookalikes, "--lookalikes", "Let the work or the fault look like a slow machine"},
       {interludes, "--interludes", "Interrupt each job's work, its input or its events for some seconds"},
+      {changes, "--changes", "Let each job's work change without harm, or shed some of its windows"},
       {mixed, "--mixed", "Draw each job from one of all the grammars"}};
   std::vector<CLI::Option*> added;
   for (const auto& [grammar, flag, help] : kFlags) {
@@ -145,6 +160,8 @@ int run(int argc, char** argv) {
   app.add_flag("--failures", options.failures, "List each case with a miss, and what was said");
   app.add_flag("--show", options.show, "Print each case's truth, and its verdicts window by window");
   app.add_option("--write", options.directory, "Write one case to this directory, as trace.jsonl and truth.json");
+  app.add_flag("--proofread", options.proofread,
+               "Only check one job's reports, from standard input, against themselves");
   grammar::Request& random = options.random;
   CLI::Option* jobs = app.add_option("--random", random.jobs,
                                      "Draw this many jobs from the grammar instead; the filter then picks faults")
@@ -178,6 +195,7 @@ int run(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : 2;
   }
+  if (options.proofread) return proofread(std::cin) ? 0 : 1;
   if (random.jobs > 0) return run_random(options) ? 0 : 1;
   const std::vector<Case> cases = filtered_cases(options);
   if (!options.directory.empty()) {

@@ -70,8 +70,7 @@ class Reader {
 };
 
 void shed_slices(const Trial& trial, analysis::SealedWindow& window) {
-  constexpr WindowId kWholeWindows = 3;
-  if (window.spec.window < kFirstWindow + kWholeWindows) return;
+  if (!trial.shed_in.has(window.spec.window - kFirstWindow)) return;
   window.spec.shed = trial.shed;
   std::map<WorkerId, bool> ended;
   for (std::vector<Blob>& segments : std::span(window.slices).first(trial.shed)) {

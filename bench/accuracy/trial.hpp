@@ -36,8 +36,9 @@ struct Trial {
   Trace recorded;  // as the analyzer gets it
   std::vector<Truth> truths;
   WindowId windows = 0;
-  WindowId slack = 0;    // how far wrong clocks may move a window
-  int shed = 0;          // slices, once the job has run for a few windows
+  WindowId slack = 0;  // how far wrong clocks may move a window
+  int shed = 0;        // slices of each of these windows
+  Windows shed_in{3, kNever / kWindowLength};
   bool elastic = false;  // the product is told so, and gets the numbers of sparse_numbers.hpp
 };
 

@@ -5,7 +5,7 @@
 | test | how it was eased | now |
 |---|---|---|
 | `upgraded_*`, `kept_through_upgrading_*` | They went with rolling upgrades. Their replacement has 40,000 events a second, not 3.6 million. | `upgrade_faults.py` has five scenarios at the old load, from 2a8abeb7. CI does not play them. |
-| `Recovery.WorkThatWasMissedLongAgoDoesNotHideAHotKey` | Its first fault lasted 13 s, not 14. | It lasts 14 s, and **the judge still fails it**, so it is an expected failure. The verdict is that the worker works off a backlog, with the skew as a note. The case of 13 s is a test of its own. |
+| `Recovery.WorkThatWasMissedLongAgoDoesNotHideAHotKey` | Its first fault lasted 13 s, not 14. | It lasts 14 s. The judge failed that until [a later fix](963-965-changes-in-random-jobs.md). The case of 13 s is a test of its own. |
 | PyTorch's restart | It had one rank, since Gloo could read a dead rank's address from torchrun's store. | It has two, and rank 1 is killed. With the `c10d` rendezvous and `TORCH_DISABLE_SHARE_RDZV_TCP_STORE`, each attempt has a new store. |
 | `scripts/simulate-mutants` | Patterns went stale unnoticed, as CI does not run it. Seventeen of 159 had again. | They are mended, and `test_mutants.py` demands that each matches exactly once. |
 

@@ -1,7 +1,6 @@
 // How a verdict begins, goes on and ends: sudden and slow onsets, phases and backlogs.
 #include <gmock/gmock.h>
 
-#include "analysis/open_bugs.hpp"
 #include "analysis/scatterer.hpp"
 
 namespace holdup::analysis {
@@ -108,7 +107,7 @@ Json verdict_on_a_hot_key_after_a_fault_from(Nanos onset) {
 
 TEST(Recovery, WorkThatWasMissedLongAgoDoesNotHideAHotKey) {
   const Json verdict = verdict_on_a_hot_key_after_a_fault_from(ms(6000));
-  EXPECT_OPEN_BUG(364, verdict["kind"], testing::Eq("skew"));
+  EXPECT_EQ(verdict["kind"], "skew") << verdict;
 }
 
 TEST(Recovery, ASecondLessOfMissedWorkDoesNotHideAHotKey) {

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "analysis/judge/past.hpp"
 #include "analysis/script.hpp"
@@ -51,7 +52,8 @@ TEST(Verdict, AJudgeThatFailsCostsOneVerdictAndNoReport) {
   const std::vector<SealedWindow> windows = busy_workers(3).cut(3);
   Json poisoned = Json::parse(report_bytes({windows[0]}).front());
   poisoned["state"]["past"] = to_base64(pack(Past{.tracks{Track()}}));
-  const std::vector<std::string> later = report_bytes({windows[1], windows[2]}, {}, poisoned.dump());
+  std::vector<std::string> later;
+  EXPECT_NONFATAL_FAILURE(later = report_bytes({windows[1], windows[2]}, {}, poisoned.dump()), "the judge failed");
   const Json failed = Json::parse(later[0]), next = Json::parse(later[1]);
   EXPECT_EQ(failed["verdict"]["kind"], "unknown");
   EXPECT_EQ(failed["previous"], poisoned["digest"]);

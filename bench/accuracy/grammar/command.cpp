@@ -60,8 +60,8 @@ std::string misses_of(const Exam& exam, const std::vector<Verdict>& verdicts, co
 
 std::optional<Exam> set_exam(std::uint64_t seed, const Request& request) {
   std::optional<Exam> exam = set_exam(seed, request.grammar, request.wanted, request.telling);
-  if (exam) exam->trial.elastic = request.elastic;
-  if (exam) exam->trial.shed = request.shed;
+  if (exam) exam->trial.elastic |= request.elastic;
+  if (exam && request.shed > 0) exam->trial.shed = request.shed;
   return exam;
 }
 
@@ -228,7 +228,7 @@ void show_jobs(const Request& request) {
 
 void write_job(const Request& request, const std::string& directory) {
   const std::optional<Exam> exam = request.jobs == 1 ? set_exam(request.first_seed, request) : std::nullopt;
-  if (request.elastic) throw Error("--write gives its truth in plain numbers, so it does not go with --elastic");
+  if (exam && exam->trial.elastic) throw Error("--write gives its truth in plain numbers, so it takes no elastic job");
   if (!exam) throw Error("--write takes one job: --random 1 --first-seed SEED");
   std::vector<Interval> intervals;
   for (WindowId window = 0; window < std::ssize(exam->due); ++window) {

@@ -19,6 +19,7 @@ enum class Grammar : std::uint8_t {
   lasting,
   lookalikes,
   interludes,
+  changes,
   mixed
 };
 

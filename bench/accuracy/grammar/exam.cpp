@@ -182,6 +182,14 @@ void distort(Exam& exam, Random& random) {
   exam.plan.words.push_back(fmt::format("telemetry: {}", condition.name));
 }
 
+// No answer is owed meanwhile. Afterwards an all-clear is as wrong as ever.
+void shed_around(Exam& exam, WindowId onset, Random& random) {
+  Trial& trial = exam.trial;
+  trial.shed = 5 + static_cast<int>(random.below(5));
+  trial.shed_in = {onset - 1 - random.below(4), onset + 3 + random.below(10)};
+  for (WindowId window = trial.shed_in.first; window < trial.shed_in.end; ++window) exam.due[window].owed = false;
+}
+
 Grammar draw_grammar(std::uint64_t seed) {
   constexpr std::pair<Grammar, std::uint32_t> kPercentages[] = {{Grammar::wider, 8},   {Grammar::everyday, 6},
                                                                 {Grammar::crowd, 12},  {Grammar::tasks, 8},
@@ -210,6 +218,9 @@ Element draw_element(Grammar grammar, std::uint64_t seed, Random& random) {
   if (grammar == Grammar::plain) return Element::none;
   if (grammar == Grammar::interludes)
     return random.one_of(std::array{Element::long_checkpoints, Element::batches, Element::blind_spell});
+  if (grammar == Grammar::changes)
+    return random.one_of(
+        std::array{Element::two_chores, Element::larger_batches, Element::queries, Element::shed_spell});
   if (grammar >= Grammar::crowd)
     return static_cast<Element>(kEnd + static_cast<std::size_t>(grammar) - static_cast<std::size_t>(Grammar::crowd));
   if (grammar == Grammar::wider) return static_cast<Element>(1 + random.below(kEveryday - 1));
@@ -222,7 +233,9 @@ double lead_of(Element element) {
   constexpr Element kSlow[] = {Element::cold_worker, Element::idle_stage,     Element::rare_outputs,
                                Element::timers,      Element::lost_telemetry, Element::thin_partition};
   if (element == Element::past_outage || element == Element::long_checkpoints || element == Element::batches) return 35;
-  if (element == Element::rescale) return 5;
+  if (element == Element::two_chores) return 45;
+  if (element == Element::larger_batches || element == Element::queries) return 28;
+  if (element == Element::rescale || element == Element::shed_spell) return 5;
   return element == Element::ten_minutes ? 200 : std::ranges::count(kSlow, element) > 0 ? 20 : 0;
 }
 
@@ -248,6 +261,7 @@ std::optional<Exam> set_exam(std::uint64_t seed, Grammar grammar, const Wanted& 
   add_everyday_ways(plan, random);
   const double longer = element == Element::creeping || element == Element::flapping ? 2.5
                         : element == Element::ten_minutes                            ? 33
+                        : element > Element::two_chores                              ? 2.5
                         : element >= Element::long_checkpoints                       ? 4
                         : element == Element::lasting                                ? 18
                                                                                      : 1;
@@ -295,6 +309,10 @@ std::optional<Exam> set_exam(std::uint64_t seed, Grammar grammar, const Wanted& 
   } else if (element == Element::blind_spell) {
     const Nanos from = onset + milliseconds(random.between(-3000, 12'000));
     lose_all_events(exam, from, from + milliseconds(random.between(4000, 14'000)));
+  } else if (element == Element::shed_spell) {
+    shed_around(exam, window_at(onset), random);
+  } else if (element == Element::queries) {
+    exam.trial.elastic = true;
   } else if (random.chance(kDistortedChance)) {
     distort(exam, random);
   }

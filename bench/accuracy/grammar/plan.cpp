@@ -191,6 +191,8 @@ void draw_structure(Plan& plan, Random& random) {
     case Element::one_message:
     case Element::lookalike:
     case Element::long_checkpoints:
+    case Element::two_chores:
+    case Element::larger_batches:
       return draw_rounds(plan, random);
     case Element::timers:
     case Element::batches:
@@ -199,6 +201,7 @@ void draw_structure(Plan& plan, Random& random) {
     case Element::hedging:
       return draw_requests(plan, random);
     case Element::tasks:
+    case Element::queries:
       return draw_tasks(plan, random);
     case Element::rescale:
       return (random.chance(0.5) ? draw_tasks : draw_requests)(plan, random);
@@ -212,7 +215,11 @@ void draw_structure(Plan& plan, Random& random) {
 bool has_room(const Plan& plan) {
   if (plan.element == Element::ramp) return plan.sources().any();
   if (plan.element == Element::batches) return plan.paced && plan.sources().any();
-  if (plan.element == Element::long_checkpoints) return !plan.paced && plan.job.step <= 300 * kMillisecond;
+  if (plan.element == Element::larger_batches)
+    return !plan.paced && plan.collectives && plan.records && plan.roles.back().first == 0 && plan.job.step <= kSecond;
+  if (plan.element == Element::queries) return !plan.paced && plan.vitals;
+  if (plan.element == Element::long_checkpoints || plan.element == Element::two_chores)
+    return !plan.paced && plan.job.step <= 300 * kMillisecond;
   if (plan.element == Element::phases) return !plan.outputs;
   if (plan.element == Element::timers) return plan.paced;
   if (plan.element == Element::one_message) return plan.collectives;

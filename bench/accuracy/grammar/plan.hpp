@@ -53,9 +53,13 @@ enum class Element : std::uint8_t {
   lookalike,
   long_checkpoints,  // from here on, they are of the grammar of interludes
   batches,
-  blind_spell
+  blind_spell,
+  two_chores,  // from here on, they are of the grammar of changes
+  larger_batches,
+  queries,
+  shed_spell
 };
-inline constexpr std::array<std::string_view, 32> kElementNames = {"",
+inline constexpr std::array<std::string_view, 36> kElementNames = {"",
                                                                    "pipeline",
                                                                    "stealing",
                                                                    "feedback",
@@ -86,7 +90,11 @@ inline constexpr std::array<std::string_view, 32> kElementNames = {"",
                                                                    "lookalike",
                                                                    "long-checkpoints",
                                                                    "batches",
-                                                                   "blind-spell"};
+                                                                   "blind-spell",
+                                                                   "two-chores",
+                                                                   "larger-batches",
+                                                                   "queries",
+                                                                   "shed-spell"};
 constexpr bool is_fault(Element element) { return element >= Element::creeping && element <= Element::two_faults; }
 inline std::string element_name(Element element) {
   return std::string(kElementNames[static_cast<std::size_t>(element)]);

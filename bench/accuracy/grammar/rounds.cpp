@@ -45,6 +45,9 @@ struct Rounds {
   Nanos timer = 0;        // if set, steps begin on it
   std::uint32_t checkpoint_steps = 0;
   double checkpoint_cost = 0;
+  std::uint32_t evaluation_steps = 0;
+  double evaluation_cost = 0;
+  std::uint32_t growth = 1, grows_at = 0;                 // how many times larger its batches are, from which step on
   bool first_checkpoints = false, first_outputs = false;  // rank 0 alone does
 };
 
@@ -64,18 +67,19 @@ class Rank {
         worker_.send(job_.ranks + job_.servers + id_, kWanted);
       }
       co_await chores();
+      const std::uint32_t size = step_ >= job_.grows_at ? job_.growth : 1;
       for (std::uint32_t index = 0; index < job_.phases.size(); ++index) {
         const Phase& phase = job_.phases[index];
-        const double load =
-            worker_.factor(Effect::skew, id_, phase.op, worker_.now()) * worker_.random().jitter(job_.load_jitter);
+        const double load = size * worker_.factor(Effect::skew, id_, phase.op, worker_.now()) *
+                            worker_.random().jitter(job_.load_jitter);
         worker_.assign(id_, step_);
         co_await worker_.run(phase.op, static_cast<std::uint32_t>(2000 * load), phase.cost * load * (1 - phase.remote),
                              job_.jitter);
         if (phase.remote > 0) co_await worker_.call(phase.op, phase.cost * phase.remote);
         co_await exchange(phase, index);
       }
-      if (id_ == 0 || !job_.first_outputs) worker_.output(job_.timer > 0 ? std::optional(due) : std::nullopt);
-      worker_.complete(began);
+      if (id_ == 0 || !job_.first_outputs) worker_.output(job_.timer > 0 ? std::optional(due) : std::nullopt, size);
+      worker_.complete(began, size);
     }
   }
 
@@ -85,6 +89,8 @@ class Rank {
     const bool checkpoint = job_.checkpoint_steps > 0 && (step_ + 1) % job_.checkpoint_steps == 0;
     if (checkpoint && (id_ == 0 || !job_.first_checkpoints))
       co_await worker_.run(Op::snapshot, 1, job_.checkpoint_cost);
+    if (job_.evaluation_steps > 0 && (step_ + 1) % job_.evaluation_steps == 0)
+      co_await worker_.run(Op::sink, 1, job_.evaluation_cost);
     const double alone = worker_.factor(Effect::serial, id_, Op::save, worker_.now());
     if (alone > 1 && worker_.now() >= next_save_) {
       co_await worker_.run(Op::save, 1, alone, 0.05);
@@ -221,7 +227,14 @@ void draw_chores(Plan& plan, Rounds& job, double step, Random& random) {
     job.duty = step * random.scale(0.01, 0.15);
     plan.words.push_back(fmt::format("rank 0 also audits for {:.1f} ms", job.duty / kMillisecond));
   }
-  if (const bool is_long = plan.element == Element::long_checkpoints; is_long || random.chance(0.35)) {
+  if (plan.element == Element::two_chores) {
+    job.evaluation_steps = std::max(5, static_cast<int>(random.between(9, 20) * kSecond / step));
+    job.evaluation_cost = random.scale(1.5, 6) * kSecond;
+    plan.words.push_back(fmt::format("all evaluate for {:.0f} ms every {} steps", job.evaluation_cost / kMillisecond,
+                                     job.evaluation_steps));
+  }
+  if (const bool is_long = plan.element == Element::long_checkpoints || plan.element == Element::two_chores;
+      is_long || random.chance(0.35)) {
     job.checkpoint_steps = std::max(5, static_cast<int>((random.between(3, 9) + (is_long ? 5 : 0)) * kSecond / step));
     job.checkpoint_cost =
         is_long ? random.scale(1, 4) * kSecond : std::max(0.4 * step, 350.0 * kMillisecond) * random.scale(0.15, 1);
@@ -289,10 +302,15 @@ void draw_rounds(Plan& plan, Random& random) {
     plan.words.push_back(fmt::format("a thread loads ahead for each rank, in {:.1f} ms", job.load_cost / kMillisecond));
   }
   draw_chores(plan, job, step + merging, random);
+  if (plan.element == Element::larger_batches) {
+    job.growth = 2 + random.below(5);
+    job.grows_at = static_cast<std::uint32_t>(random.between(8, 20) * kSecond / (step + merging));
+    plan.words.push_back(fmt::format("batches grow {}-fold at step {}", job.growth, job.grows_at));
+  }
 
   plan.family = "steps";
   plan.paced = job.timer > 0;
-  plan.job.step = std::max(job.timer, static_cast<Nanos>(step + merging));
+  plan.job.step = std::max(job.timer, static_cast<Nanos>(job.growth * step + merging));
   plan.job.programs.assign(job.ranks * (job.load_cost > 0 ? 2 : 1) + job.servers,
                            [job](Worker& worker) { return take_part(worker, job); });
   draw_background(plan, job, random);

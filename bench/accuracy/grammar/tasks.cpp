@@ -26,6 +26,9 @@ struct Batches {
   double jitter = 0, collect_cost = 0;
   Nanos trigger = 0;           // if set, rounds begin on it
   bool counts_at_end = false;  // a task's records are known only when it is done
+  // In these rounds it runs another query, whose tasks take this part of the time.
+  std::uint32_t other_from = 0, other_until = 0;
+  double other_cost = 1;
 };
 
 Task<> run_tasks(Worker& worker, const Batches& job) {
@@ -39,9 +42,11 @@ Task<> run_tasks(Worker& worker, const Batches& job) {
     };
     const double size = stage.sizes[partition] * times(Effect::heavy);
     const auto records = static_cast<std::uint32_t>(kTaskRecords * size);
-    worker.assign(partition, execution / job.stages.size());
-    co_await worker.run(stage.op, job.counts_at_end ? 0 : records, stage.cost * size * times(Effect::costly),
-                        job.jitter);
+    const std::uint32_t round = execution / job.stages.size();
+    const bool is_other = round >= job.other_from && round < job.other_until;
+    worker.assign(partition, round);
+    co_await worker.run(is_other ? Op::parse : stage.op, job.counts_at_end ? 0 : records,
+                        stage.cost * size * (is_other ? job.other_cost : times(Effect::costly)), job.jitter);
     if (job.counts_at_end) worker.count(records);
     worker.send(kDriver, kResult);
   }
@@ -75,6 +80,7 @@ class Driver {
         std::erase(free, busy_.back());
         worker_.send(busy_.back(), kTask, execution * kMostPartitions + next);
       }
+      if (job_.other_until > 0) worker_.note_backlog(static_cast<double>(stage.sizes.size() - next + busy_.size()));
       results.named = busy_.front();
       const std::optional<Message> result = co_await worker_.take(Op::exchange, results);
       std::erase(busy_, result->from);
@@ -130,6 +136,14 @@ void draw_tasks(Plan& plan, Random& random) {
   plan.roles.push_back({Op::merge, kDriver});
   if (job.trigger > 0) plan.words.push_back(fmt::format("rounds begin every {} ms", job.trigger / kMillisecond));
   if (job.counts_at_end) plan.words.emplace_back("a task's records are counted at its end");
+  if (plan.element == Element::queries) {
+    job.other_cost = random.chance(0.7) ? random.scale(0.2, 0.6) : random.scale(1.5, 3);
+    job.other_from = static_cast<std::uint32_t>(random.between(10, 18) * kSecond / round);
+    job.other_until =
+        job.other_from + 1 + static_cast<std::uint32_t>(random.between(3, 12) * kSecond / round / job.other_cost);
+    plan.words.push_back(fmt::format("rounds {} to {} are of another query, at {:.1f}x the cost", job.other_from,
+                                     job.other_until - 1, job.other_cost));
+  }
   plan.family = "tasks";
   plan.hot_partition = job.hot_partition;
   plan.paced = job.trigger > 0;

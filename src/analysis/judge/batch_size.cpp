@@ -22,9 +22,16 @@ std::map<std::string_view, std::vector<std::int64_t>> sizes_of_runs(const Case& 
 
 Ratio weight_of_a_step(const Case& now) {
   auto sizes = sizes_of_runs(now);
+  const auto has_batches = [&](const std::string& op, const Stage& stage) {
+    return stage.counts_records && !now.is_rare(op) && !now.fillers.contains(op);
+  };
+  std::int64_t largest = 0;
+  for (const auto& [op, stage] : now.before.stages)
+    largest = std::max(largest, has_batches(op, stage) ? stage.first_size : 0);
   std::optional<Ratio> growth;
   for (const auto& [op, stage] : now.before.stages) {
-    if (!stage.counts_records || now.is_rare(op)) continue;
+    // A stage that merges or logs has a few records in each step, whatever the batch.
+    if (!has_batches(op, stage) || stage.first_size < times(largest, kLeastActive)) continue;
     const auto [latest, none_ended] = sizes.try_emplace(op);
     if (none_ended) {
       for (const auto& [id, instance] : stage.instances) latest->second.push_back(instance.size);

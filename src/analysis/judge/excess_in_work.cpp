@@ -367,8 +367,9 @@ class WorkJudge {
     // Too large a debt is soon forgotten, while too small a one makes a hot key of the backlog's end.
     instance.debt += (times(missed, kGross) - scale(repaid, like.load.typical, due)) / now_.span;
     // A backlog is worked off at once. One that does no more than its like while the job is well has none.
-    // If it has no time to spare, they may all be catching up.
-    const int patience = of_window(instance.busy) >= kFlatOut ? kLearning : 2;
+    // If it no longer has time to spare, they may all be catching up.
+    const bool is_overrun = of_window(instance.busy) >= kFlatOut && now_.members[id].usual_busy < kFlatOut;
+    const int patience = is_overrun ? kLearning : 2;
     if (!held_up && load < times(usual, kNotable)) instance.debt -= instance.debt / (patience * now_.span);
     instance.swamped = load >= times(std::clamp(instance.fuller.usual, kOne, kMarked), repaid > 0 ? kNotable : kGross);
     return times(like.load.typical, load - repaid);

@@ -68,6 +68,14 @@ void follow_sight(const Case& now, Verdict& verdict) {
   if ((is_measured && does_well) || past.seen > kTrustAfter * windows_in(step)) past.unseen = past.seen = 0;
 }
 
+// An elastic job carries on without the workers that it has lost, but reports still list them.
+bool has_lost_half(const Case& now, const Past& next) {
+  const auto is_lost = [&](WorkerId id) {
+    return next.members[id].written_off > 0 && !now.seen.is_among(now.seen.spec.terminated, id);
+  };
+  return 2 * std::ranges::count_if(now.seen.ids(), is_lost) >= std::ssize(now.members);
+}
+
 // Its figures would speak against an all-clear, though they may be chance.
 bool is_in_doubt(const Case& now, const Verdict& verdict) {
   const Symptom& symptom = verdict.symptom;
@@ -75,20 +83,27 @@ bool is_in_doubt(const Case& now, const Verdict& verdict) {
   if (verdict.next.supply.has_fallen() || verdict.may_fall_behind || verdict.has_run_dry ||
       verdict.next.stall.unseen > 0)
     return true;
+  if (has_lost_half(now, verdict.next)) return true;
   // With no past, a stop cannot be called a harm. While a run goes on, it may only be a step that is longer than so
   // far.
   if (symptom.stopped && !now.has_past() && now.longest_running < kPatience) return true;
   if (!now.has_past() && now.longest_running >= kLearning * kWindowLength && is_without_progress(now)) return true;
   // A harm is not known to be over until something comes out again.
   if (now.before.harmed && symptom.throughput == 0) return true;
+  const auto is_half_proven = [](const Track& track) {
+    return !track.accused && track.quiet == 0 && !is_standing(track.finding()) && track.borne_out > 1;
+  };
+  // In a new phase no speed can speak for the job, so it is enough that one worker's records are far dearer.
+  const auto is_gross = [&](const Track& track) {
+    return is_half_proven(track) && is_newly_gross(track.finding()) &&
+           track.finding().evidence.measure == "ns_per_record";
+  };
+  if (symptom.unsettled && std::ranges::any_of(verdict.next.tracks, is_gross)) return true;
   // Without outputs, the first such window may be the beginning of another phase.
   if (now.before.job.slow_for == 0 && !symptom.since_output) return false;
   const bool halved = now.is_flat_out() && symptom.throughput.value_or(kOne) <= kAlike;
   const bool stays_far_below = now.before.job.slow_for > 0 && symptom.below_worst >= kGross &&
                                times(symptom.throughput.value_or(kOne), kGross) <= kOne;
-  const auto is_half_proven = [](const Track& track) {
-    return !track.accused && track.quiet == 0 && !is_standing(track.finding()) && track.borne_out > 1;
-  };
   const bool is_being_tested = symptom.below_worst >= kNotable &&
                                times(symptom.throughput.value_or(kOne), kMarked) <= kOne &&
                                std::ranges::any_of(verdict.next.tracks, is_half_proven);
