@@ -12,6 +12,8 @@ KINDS: dict[str, Callable[[list[str]], object]] = {
     "list": list,
     "set": set,
     "dict": lambda texts: {"texts": texts},
+    "dict with settings": lambda texts: {**{str(n): ["on"] for n in range(16)}, "texts": texts},
+    "beside a future": lambda texts: specs.parse_input({"model": specs.TaskRef("model"), "texts": texts}),
     "rows": lambda texts: [{"text": text} for text in texts],
     "array": lambda texts: numpy.array(texts, dtype=object),
     "series": pandas.Series,

@@ -17,6 +17,10 @@ def measure(block: bytes) -> int:
     return len(block)
 
 
+def read_shard(size: int, settings: dict[str, str]) -> bytes:
+    return bytes(size)
+
+
 def fibonacci(n: int) -> int:
     if n < 2:
         return n
@@ -44,6 +48,7 @@ def work(client: Any) -> None:
     distributed.wait(blocks)
     client.run(spill_everything)
     assert client.gather(client.map(measure, blocks)) == sizes
+    distributed.wait(client.map(read_shard, sizes, settings={f"column {n}": "float" for n in range(50)}))
     for worker in client.nthreads():
         assert client.submit(lambda parts: sum(map(len, parts)), blocks, workers=worker, pure=False).result() == sum(
             sizes

@@ -8,10 +8,12 @@ import subprocess
 import time
 from collections.abc import Iterator
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 from conda_forge import conda
 from holdup.dask._labels import partition_in
+from holdup.dask._threads import Threads
 from local_cluster import BINARY, Cluster, Json, free_ports, wait_for
 from local_dask import FROM_CHECKOUT, START_S, Dask
 from matching import match
@@ -71,7 +73,7 @@ def test_every_kind_of_work_is_recorded_on_a_local_cluster(shared_cluster: Clust
     matching = match(shared_cluster, "kinds", trace := tmp_path / "kinds.jsonl")
     assert matching.matched >= 0.95 * matching.waking > 100
     assert {(0, 1000), (1000, 0), (1000, 1001), (1002, 1000), (1000, 2000), (2000, 1000)} <= matching.links
-    assert matching.records["measure"] == sum(range(1, 5)) * 1024
+    assert matching.records["measure"] == matching.records["read_shard"] == sum(range(1, 5)) * 1024
     events = [json.loads(line) for line in trace.read_text().splitlines()[1:]]
     assert {"spill to disk", "read spilled data", "event loop", "schedule", "update graph"} <= set(matching.records)
     running: dict[int, str] = {}
@@ -146,3 +148,18 @@ def test_no_report_is_complete_beside_a_worker_that_is_not_recorded(shared_clust
 )
 def test_a_key_gives_its_partition(key: object, partition: int | None) -> None:
     assert partition_in(key) == partition
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the larger of the input and the result counts")
+@pytest.mark.parametrize("growing", ["input", "result"])
+def test_a_larger_shard_shows_beside_something_constant_that_is_larger_still(growing: str) -> None:
+    def records(shard_bytes: int) -> int:
+        sizes = {"input": 2**24, "result": 2**24, growing: shard_bytes}
+        threads = Threads(loop := Mock(number=1000), "worker")
+        task = Mock(prefix="fit", run_spec=None, dependencies=[Mock(nbytes=sizes["input"])])
+        if thread := threads.begin_task(task, (0, 0)):
+            threads.end_task(thread, sizes["result"])
+        worker = loop.job.worker.return_value
+        return sum(call.args[-1] for call in worker.run.call_args_list + worker.add_records.call_args_list)
+
+    assert records(2**22) > 2 * records(2**20)

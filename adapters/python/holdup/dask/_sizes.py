@@ -7,6 +7,7 @@ from itertools import islice
 from typing import Any
 
 _SAMPLES, _DEEPEST = 10, 3
+_ARGUMENTS_PARTS = 64  # its data may be one part among many settings
 _SAMPLED_CELLS = 101  # of an array, whose columns may differ widely
 _CELL_BYTES = 8
 
@@ -15,17 +16,22 @@ def input_bytes(task: Any) -> int:
     """Of its dependencies, and of the arrays and collections among its own arguments."""
     size = sum(dependency.nbytes or 0 for dependency in list(task.dependencies))
     for argument in (*getattr(task.run_spec, "args", ()), *getattr(task.run_spec, "kwargs", {}).values()):
-        size += _bytes_of(argument.value if _is(argument, "dask._task_spec", "DataNode") else argument)
+        size += _bytes_of(argument)
     return int(size)
 
 
 def _bytes_of(value: Any, depth: int = 0) -> int:
     if _is(value, "builtins", "bytes", "bytearray", "str"):
         return sys.getsizeof(value)
+    if _is(value, "dask._task_spec", "DataNode"):
+        return _bytes_of(value.value, depth)
+    if _is(value, "dask._task_spec", "List", "Tuple", "Set", "Dict"):  # a collection that also holds a future
+        return _bytes_of(value.args, depth)
+    samples = _SAMPLES if depth else _ARGUMENTS_PARTS
     if _is(value, "builtins", "list", "tuple"):
-        return sys.getsizeof(value) + _bytes_of_all(value[:: max(1, len(value) // _SAMPLES)], len(value), depth)
+        return sys.getsizeof(value) + _bytes_of_all(value[:: max(1, len(value) // samples)], len(value), depth)
     if _is(value, "builtins", "dict", "set", "frozenset"):
-        first = list(islice(value.values() if type(value) is dict else value, _SAMPLES))
+        first = list(islice(value.values() if type(value) is dict else value, samples))
         return sys.getsizeof(value) + _bytes_of_all(first, len(value), depth)
     if _is(value, "numpy", "ndarray"):
         cells = value.flat[:: value.size // _SAMPLED_CELLS | 1] if value.dtype.kind == "O" else ()

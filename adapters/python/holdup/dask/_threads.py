@@ -31,7 +31,7 @@ class Thread:
     thread: threading.Thread
     key: Hashable | None = None  # of the task that it runs
     op: Operator = NO_OP
-    has_records: bool = False
+    records: int = 0  # that it was seen to be given
 
 
 def _place_in_code(stack: Stack) -> str:
@@ -54,16 +54,16 @@ class Threads:
         thread = self._threads.get(threading.current_thread()) or self._open()
         if thread:
             records = input_bytes(task) // _RECORD_BYTES
-            thread.key, thread.op, thread.has_records = task.key, self._op_of(task), records > 0
+            thread.key, thread.op, thread.records = task.key, self._op_of(task), records
             self.unblock(thread)
             thread.worker.run(thread.op, records)
             thread.worker.task(*label)
         return thread
 
     def end_task(self, thread: Thread, result_bytes: int) -> None:
-        """A task that was given next to nothing has read or made its own input, whose size only its result shows."""
-        if not thread.has_records:
-            thread.worker.add_records(max(1, result_bytes // _RECORD_BYTES))
+        """Any task may read or make more input than it was seen to be given, and only its result shows how much."""
+        if (unseen := max(1, result_bytes // _RECORD_BYTES) - thread.records) > 0:
+            thread.worker.add_records(unseen)
         thread.worker.wait()
         key, thread.key = thread.key, None
         if key is not None:

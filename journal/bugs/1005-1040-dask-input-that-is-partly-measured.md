@@ -1,0 +1,17 @@
+# 1005 and 1040: a Dask task's settings hid its larger shard
+
+**Found by** a tester of the clients (a model), with `dask_settings_hide_larger_input`. Each task read its own shard, and got a dict of 16 settings. One shard became four times as large,
+and 17 of 30 reports advised restarting its healthy worker.
+
+**Cause.** A task that was given 1 KiB was taken to have been measured whole, so its result was ignored. Since [813](813-dask-sizes-of-texts.md), settings come to that much.
+
+**Fix.** A task's records are the larger of its input and its result, with no threshold. Two other inputs were measured only in part: a dict's values after its tenth, and a collection
+that also holds a future. The first 64 parts of an argument now count, and so do such collections.
+
+**Tests.** `test_every_kind_of_work_is_recorded_on_a_local_cluster` counted 12 records for 10 MiB before, and `test_an_argument_with_longer_texts_counts_as_more_input` failed with its two new kinds.
+The script now says `skew` in 30 of 30 reports.
+
+**Left, as bug 1040.** One number cannot say which of the two sizes varies. A shared input that is larger than the shard still hides it. So now does a result of constant size that is larger than
+the input, which is what this fix costs. I judged that rarer than a task that reads with settings. `test_a_larger_shard_shows_beside_something_constant_that_is_larger_still` is expected to fail.
+
+I rejected three other rules on paper. A higher threshold makes the records fall as an input grows past it. A sum hides nearly as much. Scaling by each worker's first task gives the workers different units.
