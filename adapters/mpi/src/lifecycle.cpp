@@ -50,6 +50,15 @@ std::string job_name(const std::string& launch) {
   return (programs.empty() || programs == "1" ? program_invocation_short_name : "mpi") + ("-" + launch);
 }
 
+// mpirun fails the job if a rank exits without it, whatever its status. Other launchers go by the status.
+bool must_finalize() {
+  for (const char* name : {"OMPI_MCA_orte_allowed_exit_without_sync", "PRTE_MCA_prte_allowed_exit_without_sync"}) {
+    if (const std::string allowed = environment(name); !allowed.empty() && allowed != "0" && allowed != "false")
+      return false;
+  }
+  return !environment("OMPI_COMM_WORLD_RANK").empty();
+}
+
 int turn() {
   if (Watch::is_on() && (is_concurrent() || Watch::is_on_this_thread())) {
     record([](Rank& rank) {
@@ -80,6 +89,7 @@ void join(Site site) {
     return;
   }
   if (speaks) std::fprintf(stderr, "holdup: recording %d ranks as job %s\n", size, name.c_str());
+  reinterpret_cast<holdup::client::Worker*>(recording.worker)->must_end = must_finalize();
   watch_python();
   recording.rank = new Rank(recording.job, recording.worker);
   record([&](Rank& rank) { rank.activity.run(now(), site); });

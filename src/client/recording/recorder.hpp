@@ -57,6 +57,7 @@ struct Worker : Recorder {
   std::atomic<Nanos> left_at{0};
   std::atomic<Life> life{Life::open};
   std::atomic<bool> was_stopped{false};  // on purpose, if it is abandoned
+  std::atomic<bool> must_end{false};     // or even an exit with 0 abandons it
   std::atomic<Nanos> advanced_to{0};
   std::atomic<std::uint64_t> unreported{0};  // events lost since the shipper last wrote a gap
   std::vector<Told> told;                    // under the roster's lock
