@@ -69,3 +69,13 @@ def test_polls_beside_another_threads_work_are_not_called_waits(bench: Bench, ho
     bench.compile("mpicc.openmpi", "funneled.c", "-pthread", "-o", "funneled")
     bench.run(OPEN_MPI, "./funneled", how)
     assert any(event["ev"] == "lost" for event in bench.events()) == (how != "afterwards")
+
+
+@pytest.mark.parametrize(
+    "case",
+    ["probe collective", "probe receive", "test wait", "test work", "probe long-work", "probe same", "test same"],
+)
+def test_polls_are_waits_only_if_the_rank_needs_what_it_polled_for(bench: Bench, case: str) -> None:
+    bench.compile("mpicc.openmpi", "after_polls.c", "-o", "after_polls")
+    bench.run(OPEN_MPI, "./after_polls", *case.split())
+    assert any(event["ev"] == "lost" for event in bench.events()) == ("same" not in case)

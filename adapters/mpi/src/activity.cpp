@@ -10,6 +10,7 @@ void Activity::lend_until_work() {
 
 void Activity::note_lapse() {
   wake(polling_.last_left());
+  hidden_work_.loop_ended(polling_.last_left(), waited_, {});
   polling_.drop();
 }
 
@@ -21,7 +22,6 @@ void Activity::note_call() {
 
 void Activity::send(Nanos time, const Message& message) {
   if (is_concurrent() && !waiting_ && lead_.sends(time)) polling_.drop();
-  if (waiting()) hidden_work_.went_on_unprompted(time, time - waiting_since_);
   if (message.seq != 0) holdup_send_at(worker_, time, message.peer, message.ch, message.seq);
 }
 
@@ -83,24 +83,26 @@ void Activity::pass(Nanos time, Site site, const Cause& collective) {
   run(time, site);
 }
 
-void Activity::poll_failed(Nanos entered, Site site, const Cause& cause) {
+void Activity::poll_failed(Nanos entered, Site site, const Cause& cause, const Sought& sought) {
   if (!follows_thread()) return;
+  if (!polling_.active()) hidden_work_.loop_began(waited(entered));
+  hidden_work_.poll_failed(sought);
   poll_site_ = site;
   // A loop that polls for several things in turn waits for any of them.
   poll_cause_ = polling_.active() ? either(poll_cause_, cause) : cause;
   apply(polling_.failed(entered, now()));
 }
 
-void Activity::stop_polling(Nanos entered) {
-  if (polling_.active() && follows_thread()) apply(polling_.end(entered));
+void Activity::stop_polling(Nanos entered, const Sought& sought) {
+  if (!polling_.active() || !follows_thread()) return;
+  apply(polling_.end(entered));
+  hidden_work_.loop_ended(entered, waited(entered), sought);
 }
 
 void Activity::proceed(Nanos entered) {
   if (!polling_.active()) return;
   stop_polling(entered);
-  if (!waiting()) return;
-  hidden_work_.went_on_unprompted(entered, entered - waiting_since_);
-  run(entered, poll_site_);
+  if (waiting()) run(entered, poll_site_);
 }
 
 void Activity::apply(const std::optional<Polling::Stretch>& stretch) {

@@ -74,14 +74,15 @@ class Activity {
   // depends on none of them. That is said by a wait of no length in a collective of its own. A run follows.
   void pass(Nanos time, Site site, const Cause& collective);
 
-  void poll_failed(Nanos entered, Site site, const Cause& cause);
+  void poll_failed(Nanos entered, Site site, const Cause& cause, const Sought& sought);
   // For every call but a failed poll. If the rank was polling until now, its wait stays open.
-  void stop_polling(Nanos entered);
+  void stop_polling(Nanos entered, const Sought& sought = {});
   // For a call that does not block.
   void proceed(Nanos entered);
 
  private:
   client::Lapse& lapse() { return reinterpret_cast<client::Worker*>(worker_)->lapse; }
+  Nanos waited(Nanos time) const { return time - worked(time); }
   void lend_until_work();
   void note_lapse();
   void wake(Nanos time);

@@ -25,10 +25,12 @@ class Completion {
       if (calls == Calls::often && count > kMostLookedUp) {
         deferred_.assign(handles, handles + count);
         kept_before_ = rank.kept();
+        sought_ = Sought::any_request();
       } else {
         entries_.reserve(count);
         for (MPI_Request handle : std::span(handles, count)) {
           entries_.push_back({handle, handle == MPI_REQUEST_NULL ? nullptr : rank.find(handle)});
+          sought_.add(Sought::request(handle));
         }
       }
       if (wanted != nullptr) return;
@@ -89,7 +91,7 @@ class Completion {
   void poll_failed(const Cause& cause) {
     record([&](Rank& rank) {
       rank.note_progress();
-      rank.activity.poll_failed(entered_, site_, cause);
+      rank.activity.poll_failed(entered_, site_, cause, sought_);
     });
   }
 
@@ -154,7 +156,7 @@ class Completion {
   int wait(Call call, Await await) {
     is_wait_ = true;
     record([&](Rank& rank) {
-      rank.watch.begin(entered_, site_);
+      rank.watch.begin(entered_, site_, sought_);
       await(rank.watch);
     });
     const int code = attempt(site_, call);
@@ -194,7 +196,7 @@ class Completion {
       });
       // A loop may test a request that is long done, between pieces of work or beside one that it still waits for.
       if (done.empty() && (!is_wait_ || rank.activity.polling())) return;
-      rank.activity.stop_polling(entered_);
+      rank.activity.stop_polling(entered_, sought_);
       rank.complete(now(), site_, done, is_wait_ || rank.activity.has_tested(handles_ + first));
       if (!is_wait_) rank.activity.note_tested(handles_ + first);
     });
@@ -202,6 +204,7 @@ class Completion {
 
   Site site_;
   const MPI_Request* handles_;
+  Sought sought_;
   Nanos entered_ = now();
   MPI_Status* statuses_;
   bool is_wait_ = false, has_own_statuses_ = false;

@@ -50,6 +50,7 @@ Request describe(Kind kind, MPI_Comm comm, Side side) {
 struct Half {
   Half(Kind kind, MPI_Comm comm, Side side) : request(describe(kind, comm, side)) {}
   bool known() const { return request.communicator != nullptr; }
+  Sought sought() const { return request.kind == Kind::receive ? Sought::message(request.tag) : Sought{}; }
 
   // Before a blocking receive is posted. It makes progress only if the receive would have too. Returns whether it
   // looked.
@@ -61,7 +62,7 @@ struct Half {
 
   void start(Nanos entered) {
     record([&](Rank& rank) {
-      rank.activity.stop_polling(entered);
+      rank.activity.stop_polling(entered, sought());
       if (known()) rank.start(entered, request, MPI_REQUEST_NULL);
     });
   }
@@ -72,7 +73,7 @@ struct Half {
     record([&](Rank& rank) {
       const Cause cause = known() ? request.cause() : Cause{};
       if (blocked) rank.activity.block(entered, site, cause);
-      rank.watch.begin(rank.activity.waiting() ? now() : entered, site);
+      rank.watch.begin(rank.activity.waiting() ? now() : entered, site, sought());
       rank.watch.await({cause});
     });
     MPI_Status* filled = wanted != MPI_STATUS_IGNORE ? wanted : &status;
@@ -115,6 +116,12 @@ void complete(Site site, std::initializer_list<Completed> halves) {
 bool is_exchange(const Half& out, const Half& in) {
   const auto sound = [](const Half& half) { return half.known() || half.request.peer == MPI_PROC_NULL; };
   return sound(out) && sound(in) && (out.known() || in.known());
+}
+
+void start_exchange(Nanos entered, Half& out, Half& in) {
+  record([&](Rank& rank) { rank.activity.stop_polling(entered); });  // it sends, whatever it has polled for
+  in.start(entered);
+  out.start(entered);
 }
 
 void complete_exchange(Site site, Half& out, Half& in) {
@@ -174,8 +181,7 @@ int whole_exchange(MPI_Comm comm, Half out, Half in, Site site, MPI_Status* stat
   if (!is_exchange(out, in)) return call(status);
   const Nanos entered = now();
   const bool arrived = !in.known() || (in.look_ahead(comm) && !in.blocked);
-  in.start(entered);
-  out.start(entered);
+  start_exchange(entered, out, in);
   Half &awaited = arrived && out.known() ? out : in, &other = &awaited == &in ? out : in;
   if (out.request.large && !arrived) in.request.large = true;  // so that its wait names no message
   const int code = awaited.wait(entered, site, status, call, &other);
@@ -209,8 +215,7 @@ int exchange(const void* sendbuf, Side sent, void* recvbuf, Side taken, MPI_Comm
   if (send_code != MPI_SUCCESS) return send_code;
   int code = PMPI_Irecv(recvbuf, static_cast<int>(taken.count), taken.type, taken.peer, taken.tag, comm, &receive);
   if (code != MPI_SUCCESS) return code;
-  in.start(entered);
-  out.start(entered);
+  start_exchange(entered, out, in);
   send_code = out.wait(entered, site, MPI_STATUS_IGNORE, [&](MPI_Status*) { return send_to(sent.peer); });
   // If the send blocked, the message may have come meanwhile.
   if (out.blocked) in.blocked = false;
@@ -256,7 +261,7 @@ int probe(int source, int tag, MPI_Comm comm, const int* found, bool takes, MPI_
   const Nanos entered = now();
   if (found == nullptr) {
     record([&](Rank& rank) {
-      rank.watch.begin(entered, site);
+      rank.watch.begin(entered, site, Sought::message(tag));
       rank.watch.await({request.cause()});
     });
   }
@@ -267,9 +272,9 @@ int probe(int source, int tag, MPI_Comm comm, const int* found, bool takes, MPI_
     if (found == nullptr) rank.watch.end();
     Activity& activity = rank.activity;
     if (code == MPI_SUCCESS && found != nullptr && *found == 0) {
-      return activity.poll_failed(entered, site, request.cause());
+      return activity.poll_failed(entered, site, request.cause(), Sought::message(tag));
     }
-    activity.stop_polling(entered);
+    activity.stop_polling(entered, Sought::message(tag));
     const Nanos time = now();
     // A program may find one message any number of times. Its receive begins a run.
     const bool begins_run = found == nullptr || takes || activity.waiting();

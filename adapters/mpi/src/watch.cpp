@@ -12,9 +12,9 @@ constexpr Nanos kYielded = 200'000;
 
 }  // namespace
 
-void Watch::begin(Nanos entered, Site site) {
+void Watch::begin(Nanos entered, Site site, const Sought& sought) {
   if (!activity_.follows_thread()) return;
-  activity_.stop_polling(entered);
+  activity_.stop_polling(entered, sought);
   entered_ = entered;
   site_ = site;
   awaited_.clear();

@@ -24,7 +24,7 @@ class Watch {
   Watch(Activity& activity, bool turns_yield) : activity_(activity), turns_yield_(turns_yield) {}
 
   // Both do nothing on a thread whose waits are not recorded.
-  void begin(Nanos entered, Site site);
+  void begin(Nanos entered, Site site, const Sought& sought);
   void await(const Awaited& awaited);
   // Returns the index of what came last, or -1 if the call did not wait.
   int end();
