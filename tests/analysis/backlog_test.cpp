@@ -112,6 +112,12 @@ TEST(NoBacklog, AFetchThatLosesAQuarterOfTheInputIsNotFine) {
   EXPECT_THAT(last["health"]["state"], Not("fine"));
 }
 
+TEST(NoBacklog, AFetchThatSlowsLittleByLittleIsNotFine) {
+  const auto fetch = [](WorkerId, Nanos now) { return ms(9) + now / 8000; };
+  const Json last = Reading{.fetch = fetch, .tells_backlog = false}.play(90).back();
+  EXPECT_OPEN_BUG(344, last["health"]["state"], Not("fine"));
+}
+
 TEST(NoBacklog, InputThatHasAlwaysWaveredByAQuarterIsFine) {
   const auto gap = [](WorkerId, Nanos now) { return now / ms(2000) % 2 == 1 || now > ms(20'000) ? ms(13) : ms(10); };
   for (const Json& report : Reading{.gap = gap, .tells_backlog = false}.play(30))

@@ -287,6 +287,12 @@ TEST(Elastic, WorkersThatKeepDyingAreRestarting) {
   EXPECT_THAT(answers(all, 62), ElementsAre("fine none"));
 }
 
+TEST(Elastic, AJobIsNotRestartingForAMinuteAfterItsLastDeath) {
+  Pool pool{with(3, 1, {.until = ms(8350), .lost = true})};
+  pool.stays.insert(pool.stays.end(), {{ms(9000), ms(41'350), true}, {ms(42'000), ms(74'350), true}, {ms(75'000)}});
+  EXPECT_THAT(answers(pool.play(118), 114), ElementsAre("fine none"));
+}
+
 TEST(Elastic, WorkersThatAreKilledAndNotReplacedAreNotRestarting) {
   Pool pool{std::vector<Stay>(8)};
   for (const int second : {8, 14, 20, 26}) pool.stays.push_back({.until = second * kSecond, .lost = true});

@@ -162,6 +162,22 @@ TEST(Interlude, AFirstCheckpointPagesOnceItOutlastsTheJobsPast) {
   EXPECT_TRUE(std::ranges::all_of(std::span(all).subspan(142), may_page));
 }
 
+TEST(Interlude, ACheckpointThatHangsAfterBriefOnesIsNoFirst) {
+  const auto chore = [](WorkerId id, Nanos now) {
+    return std::vector<Piece>{{"save", id == 2 && now > ms(50'000) ? kForGood : ms(300)}};
+  };
+  const std::vector<Json> all = with_chore(ms(20'000), chore, steady_cost).play(70);
+  EXPECT_TRUE(std::ranges::all_of(std::span(all).subspan(62), may_page));
+}
+
+TEST(Interlude, AFirstCheckpointMayFollowHardOnAnEvaluation) {
+  const auto work = [](WorkerId, Nanos now) {
+    if (now / kSecond == 40) return std::vector<Piece>{{"evaluate", ms(3000)}};
+    return std::vector<Piece>{now / kSecond == 43 ? Piece{"save", ms(20'000)} : Piece{"compute", ms(40), 100}};
+  };
+  EXPECT_LE(std::ranges::count_if(Ranks{work, 4}.play(70), may_page), 2);
+}
+
 TEST(OpenBug, AJobsFirstCheckpointIsAStop) {
   EXPECT_OPEN_BUG(510, answers(with_chore(ms(20'000), checkpoint, steady_cost).play(30), 0),
                   Not(Contains(StartsWith("stopped"))));
@@ -207,6 +223,14 @@ TEST(Lapses, AnOutageThatRepeatsIsNoHabit) {
   EXPECT_THAT(answers(computing(cost).play(95), 92, 94), ElementsAre("unknown slow_operator compute"));
 }
 
+TEST(Lapses, NorIsThatOfASystemWhichIsUsuallyQuick) {
+  const auto work = [](WorkerId, Nanos now) {
+    const bool is_out = now > ms(1000) && now % ms(20'000) < ms(60);
+    return std::vector<Piece>{{"look_up", is_out ? ms(5000) : ms(4), 0, "postgres"}, {"compute", ms(40), 100}};
+  };
+  EXPECT_THAT(answers(Ranks{work, 4}.play(65), 62, 64), ElementsAre("unknown slow_dependency postgres"));
+}
+
 // Steps take 2 s, so a test needs many windows to pass.
 TEST(Lapses, AJobThatStaysSlowerWhileItsSuspectIsTestedGetsNoAllClear) {
   const auto work = [](WorkerId, Nanos now) {
@@ -232,6 +256,21 @@ TEST(Batches, LargerOnesAreNoHarmAndHideNone) {
   EXPECT_GT(all[23]["health"]["throughput"], 0.8);
   EXPECT_THAT(answers(all, 0, 60), ElementsAre("fine none"));
   EXPECT_THAT(answers(all, 66), ElementsAre("slower slow_operator train"));
+}
+
+TEST(Batches, AJobIsNotHeldToLargerOnesThatWereCheaper) {
+  const auto work = [](WorkerId, Nanos now) {
+    const bool is_large = now > ms(15'000) && now < ms(55'000);
+    return std::vector<Piece>{{"train", is_large ? ms(105) : ms(100), is_large ? 200U : 100U}};
+  };
+  EXPECT_THAT(answers(Ranks{work, 4}.play(70), 0), ElementsAre("fine none"));
+}
+
+TEST(OpenBug, BatchesThatGrowByMoreRunsAreASlowStage) {
+  const auto work = [](WorkerId, Nanos now) {
+    return std::vector<Piece>(now > ms(15'000) ? 2 : 1, {"train", ms(100), 100});
+  };
+  EXPECT_OPEN_BUG(515, answers(Ranks{work, 4}.play(30), 25), ElementsAre("fine none"));
 }
 
 // Input comes for 6 s, and then only trickles for 3 s, or for good from `dry_from` on.
@@ -260,6 +299,17 @@ TEST(Lulls, ThatAreTheJobsHabitAreFineUntilOneLasts) {
   const std::vector<Json> all = with_lulls(light_cost, ms(51'000));
   EXPECT_THAT(answers(all, 12, 55), ElementsAre("fine none"));
   EXPECT_THAT(answers(all, 60), Each(Not(StartsWith("fine"))));
+}
+
+TEST(Lulls, WithNoInputAtAllConfirmNoSourceBesideAStraggler) {
+  const auto cost = [](WorkerId id, Nanos now) { return id == 2 && now > ms(59'000) ? ms(60) : ms(20); };
+  Script script = Stream{.scorers = 3, .cost = cost, .every = ms(100)}.write(90);
+  for (WorkerId id = 0; id < 5; ++id) {
+    for (Line& line : script[id].lines) line.time += line.time / ms(18'000) * ms(12'000);
+  }
+  const std::vector<Json> all = reports(script, 150);
+  EXPECT_THAT(answers(all, 60, 95), Each(StartsWith("fine")));
+  EXPECT_THAT(answers(all, 95), Not(Contains(testing::MatchesRegex("(stopped|slower) starved.*"))));
 }
 
 TEST(Lulls, GiveAFaultNoAllClear) {

@@ -44,7 +44,8 @@ Ratio weight_of_a_step(const Case& now) {
 
 void learn_first_sizes(Past& next) {
   for (auto& [op, stage] : next.stages) {
-    if (stage.lessons <= kRateSteps || stage.first_size == 0) stage.first_size = stage.usual_size;
+    if (stage.lessons <= kRateSteps || stage.first_size == 0 || stage.usual_size < stage.first_size)
+      stage.first_size = stage.usual_size;
   }
 }
 

@@ -9,12 +9,12 @@ constexpr int kLongestBurst = 4;  // windows
 constexpr std::size_t kRecessOpsKept = 8, kChoresKept = 3;
 
 // The recess has returned, and has lasted `so_far` windows.
-bool is_habit(const Case& now, int so_far, Recess& recess) {
+bool is_habit(const Case& now, int so_far, Recess& recess, Ratio leeway = kNotable) {
   if (!recess.habitual) {
     const int period = std::max(now.before.age - so_far + 1, 1) - recess.first;
     // Outages come at any time, so a long stop must be punctual too.
     const bool punctual =
-        times(period, kNotable) >= recess.first && period - recess.length <= times(recess.first, kNotable);
+        times(period, leeway) >= recess.first && period - recess.length <= times(recess.first, leeway);
     recess.habitual = recess.first <= times(period, kGross) + 1 && (recess.length <= kMemory || punctual) &&
                       (!recess.is_burst || recess.halts || recess.length <= std::min(kLongestBurst, (period + 1) / 2));
     // It came too late to be the job's way.
@@ -43,10 +43,10 @@ int longest_first(const Recess& recess) {
                                              : kMemory;
 }
 
-void end_recess(const Case& now, Recess& recess) {
+void end_recess(const Case& now, Recess& recess, int longest = 0) {
   // A first stop that went out of sight is not known to pass by itself.
   if (recess.length == 0 && recess.so_far > 0 && now.mostly_missing()) recess = {};
-  if (recess.first > 0 && recess.so_far <= longest_first(recess) &&
+  if (recess.first > 0 && recess.so_far <= std::max(longest, longest_first(recess)) &&
       (recess.length == 0 || recess.so_far <= 2 * recess.length))
     recess.length = std::max(recess.length, recess.so_far);
   recess.so_far = 0;
@@ -66,11 +66,23 @@ bool may_be_a_chore(const Case& now, const Verdict& verdict) {
   return !finding.culprit.op.empty() && now.is_rare(finding.op) && !is_imposed(finding);
 }
 
-// Workers stand in their ordinary work, and are not seen to compute as they do when windows fire.
+// Workers stand in their ordinary work, and are not seen to compute as they do when windows fire. An outside system
+// is part of that work however little of its time it usually takes.
 bool may_be_an_outage(const Case& now, const Finding& finding, const Recess& recess) {
   return finding.certain && !finding.culprit.op.empty() && !now.is_rare(finding.op) &&
-         !recess.ops.contains(finding.op) &&
+         (!recess.ops.contains(finding.op) || !split_op(finding.op).system.empty()) &&
          now.seen.workers.at(finding.witness.first).vitals.cpu_ns < kWindowLength / kLearning;
+}
+
+// No run of the operator had ended before this stop. Runs that were too brief to stop the job count too.
+bool is_first_stop_in(const Finding& finding, const Recess& recess, const Verdict& verdict) {
+  const auto stage = verdict.next.stages.find(finding.op);
+  if (stage == verdict.next.stages.end() || stage->second.lessons >= kRateSteps || finding.evidence.typical > 0)
+    return false;
+  const Nanos halted = verdict.symptom.halted_for / kWindowLength + 2;
+  return std::ranges::all_of(stage->second.instances, [&](const auto& entry) {
+    return entry.second.size == 0 || std::max(entry.second.age, recess.so_far) <= halted;
+  });
 }
 
 // A wait for input counts as an operator, so that a habit of either kind does not excuse the other.
@@ -108,15 +120,19 @@ bool follow_recess(const Case& now, Recess& recess, Verdict& verdict) {
     recess.halts |= verdict.symptom.stopped && now.before.lessons >= kTrustAfter * windows_in(now.before.usual_step);
     if (recess.first > 0) note_own_ops(now, recess);
     recess.may_be_outage |= recess.halts && may_be_an_outage(now, *finding, recess);
-    const bool is_unbroken = verdict.symptom.halted_for / kWindowLength + 2 >= recess.so_far;
-    verdict.may_be_routine = recess.halts && is_unbroken && recess.so_far <= longest_first(recess) &&
-                             may_be_a_chore(now, verdict) && finding->evidence.typical == 0;
+    recess.may_be_outage &= std::ranges::none_of(recess.ops, [&](const std::string& own) { return now.is_rare(own); });
+    // A stream's input does not wait for it.
+    const bool is_stream =
+        std::ranges::any_of(now.members, [](const Member& m) { return m.source && !m.receives && !m.entries.known; });
+    verdict.may_be_routine = recess.halts && !is_stream && recess.so_far <= longest_first(recess) &&
+                             may_be_a_chore(now, verdict) && is_first_stop_in(*finding, recess, verdict);
     return false;
   }
   const bool elsewhere = !op.empty() && !recess.op.empty() && op != recess.op && !(recess.is_burst && is_burst);
   if (elsewhere || (stalls && !recess.stalls)) return false;
   // A long stop in which no operator works and input does not lack is an outage, however often it comes.
   if (culprit.kind == Trouble::unexplained && recess.op.empty() && recess.length > kLearning) return false;
+  if (culprit.kind == Trouble::slow_dependency && recess.may_be_outage && recess.length > kLearning) return false;
   // A harm that follows hard on an accusation is part of that.
   const Incident& last = now.before.incident;
   if (last.finding.culprit.is_accused() && !last.standing && last.calm <= kRateSteps * now.span) return false;
@@ -138,7 +154,7 @@ Finding as_burst(const Recess& recess, int so_far, const Finding& shown) {
 // The operator of the recess that has most of the path, if they have enough of it together to begin or to prolong a
 // stop.
 std::optional<std::string> find_own_op(const Case& now, const Recess& recess) {
-  if (!recess.halts || recess.length == 0) return std::nullopt;
+  if (!recess.halts || recess.length == 0 || recess.may_be_outage) return std::nullopt;
   const std::vector<Nanos> on_path = now.path.op_times(now.seen.ops.size());
   std::pair<Nanos, std::string> most;
   Nanos all = 0;
@@ -190,12 +206,14 @@ const Finding* find_hidden_fault(const Past& next) {
 
 // Results are far later than usual, or something else than the input has stopped the job.
 bool is_more_than_a_lull(const Case& now, const Verdict& verdict) {
-  const auto is_another_root = [](const Finding& finding) {
-    return finding.certain && finding.culprit != Culprit{Trouble::starved};
+  const bool has_one_source = std::ranges::count_if(now.members, &Member::source) == 1;
+  const auto is_another_root = [&](const Finding& finding) {
+    const Culprit& culprit = finding.culprit;
+    return finding.certain && (culprit.kind != Trouble::starved || (culprit.worker != kNobody && !has_one_source));
   };
   const Incident& last = now.before.incident;
   return verdict.falls_behind || std::ranges::any_of(verdict.findings, is_another_root) ||
-         (last.goes_on() && !last.standing && last.finding.certain) ||
+         (last.goes_on() && !last.standing && is_another_root(last.finding)) ||
          (verdict.symptom.latency >= kOverdue && verdict.symptom.sure_harm > 0);
 }
 
@@ -204,13 +222,16 @@ bool follow_lull(const Case& now, Verdict& verdict) {
   Recess& lull = verdict.next.lull;
   const std::optional<LowInput> input = find_low_input(now);
   if (!input) {
-    end_recess(now, lull);
+    end_recess(now, lull, kLongestPhase / kWindowLength);
     return false;
   }
   lull.so_far = std::min(lull.so_far, kMostLessons) + 1;
   if (lull.first == 0) lull.first = std::max(now.before.age, 1);
+  // Gaps with no input at all are learnt as a part of the job's step.
+  if (!lull.habitual && input->part == 0 && verdict.symptom.halted_for > kWindowLength * 3 / 2)
+    lull.first = kMostLessons;
   const bool is_usual =
-      lull.length > 0 && is_habit(now, lull.so_far, lull) && lull.so_far <= times(lull.length, kMarked) + 1;
+      lull.length > 0 && is_habit(now, lull.so_far, lull, kGross) && lull.so_far <= times(lull.length, kMarked) + 1;
   verdict.has_run_dry = !is_usual && lull.so_far > 1 && input->is_lull && input->part > 0 && input->part < kCollapsed;
   return is_usual && input->is_lull && !is_more_than_a_lull(now, verdict);
 }

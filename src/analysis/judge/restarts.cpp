@@ -101,7 +101,8 @@ bool keeps_losing_workers(const Case& now, Past& next) {
               .gap = deaths.count == 0 ? 0 : std::max(deaths.gap, deaths.since_last),
               .part = deaths.part + ratio(died, alive + died)};
   }
-  return deaths.count >= kRestarts && deaths.part >= kAllowance && deaths.since_last <= 2 * deaths.gap;
+  return deaths.count >= kRestarts && deaths.part >= kAllowance &&
+         deaths.since_last <= std::min(2 * deaths.gap, kMemory);
 }
 
 void name_as_restarting(Evidence evidence, Verdict& verdict) {

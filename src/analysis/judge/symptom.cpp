@@ -200,6 +200,9 @@ void measure_speed(const Case& now, JobPast& past, Symptom& symptom) {
       const std::int64_t most = usual == now.before.job.series.end() ? kMaxAmount : median(usual->second.values);
       rate = std::max(rate, std::min(most, std::reduce(slices->end() - step, slices->end()) / (step + 1)));
     }
+    // Larger batches may be cheaper for each record, which the job is not held to once they shrink again.
+    if (const auto usual = now.before.job.series.find(name); weight > kOne && usual != now.before.job.series.end())
+      rate = std::min(rate, std::max(ratio(rate, weight), median(usual->second.values)));
     if (rate < 0 || (rate == 0 && !now.before.job.series.contains(name))) continue;
     auto change = against_past(now, symptom, name, rate);
     auto pace = against_past(now, symptom, name + " pace", scale(at_work, kOne * kOne, rate + 1));
