@@ -8,7 +8,7 @@
 
 The plan itself would be exact, but Spark keeps it for a listener only while the query runs. A short query's name would then depend on a race, so I did not try that.
 
-**Test.** `test_queries_that_differ_only_in_values_share_a_stage` runs eight unlike queries for three tenants. It found 24 stages before the fix.
+**Test.** `test_queries_that_differ_only_in_values_share_a_stage` runs eight unlike queries for three tenants. It found 24 stages before the fix. The script now gives no all-clear in 37 reports.
 
 **Cost.** Queries from one call site that differ only in aliases, in text or in words such as `AND` now share a stage, as those that differ in numbers did.
 

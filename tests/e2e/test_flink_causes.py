@@ -1,5 +1,6 @@
 """What the agent's events show of a real Flink job's troubles, on the oldest release and the newest."""
 
+import functools
 import contextlib
 import json
 import shutil
@@ -55,11 +56,16 @@ class Orders:
             self.flink.set_faults()
 
 
+@functools.cache
+def build_agent() -> None:
+    subprocess.run([ROOT / "adapters/flink/build"], check=True)
+
+
 @pytest.fixture(scope="module", params=VERSIONS)
 def orders(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Orders]:
     if not shutil.which("micromamba"):
         pytest.skip("needs micromamba")
-    subprocess.run([ROOT / "adapters/flink/build"], check=True)
+    build_agent()
     directory = tmp_path_factory.mktemp("flink")
     with Cluster(directory / "cluster") as cluster:
         flink = Flink(directory / "flink", cluster.address, SETTINGS, version=request.param)
@@ -213,7 +219,7 @@ def test_a_failure_shows_who_threw_what(orders: Orders) -> None:
 
 
 def run_beside_the_agent(tmp_path: Path, name: str, *arguments: str) -> str:
-    subprocess.run([ROOT / "adapters/flink/build"], check=True)
+    build_agent()
     path = f"{AGENT}:{find_flink('2.2.0')}/lib/*:{tmp_path}"
     subprocess.run(
         ["javac", "-proc:none", "-cp", path, "-d", tmp_path, ROOT / f"tests/data/flink/{name}.java"], check=True
@@ -252,7 +258,7 @@ def test_a_wide_jobs_receivers_take_no_quadratic_work(tmp_path: Path) -> None:
 
 
 def test_a_slow_fetch_is_named_with_neither_a_backlog_nor_a_watermark(tmp_path: Path) -> None:
-    subprocess.run([ROOT / "adapters/flink/build"], check=True)
+    build_agent()
     with Cluster(tmp_path / "cluster") as cluster, Flink(tmp_path / "flink", cluster.address) as flink:
         flink.submit(JOB, "Orders", flink.faults, GAP_MS // 2, "bare")
         healthy = time.time() + 8

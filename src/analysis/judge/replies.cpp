@@ -5,7 +5,7 @@
 namespace holdup::analysis {
 namespace {
 
-constexpr std::size_t kMostAskingStages = 32;
+constexpr std::size_t kMostAskingStages = 32, kMostLateAskers = 32;
 
 using Askers = std::vector<std::pair<Nanos, WorkerId>>;
 
@@ -21,39 +21,80 @@ std::map<std::string, Askers> askers_by_stage(const Case& now) {
   return stages;
 }
 
-Nanos late_from(const Replies& replies) { return times(replies.usual, kOverdue) + kFlushWait; }
+Nanos late_from(Nanos usual) { return times(usual, kOverdue) + kFlushWait; }
+
+Nanos mean_reply(const Askers& askers) {
+  Nanos mean = 0;
+  for (const auto& [took, id] : askers) mean += took / std::ssize(askers);
+  return mean;
+}
+
+LateReplies after_reply(const LateReplies& before, Nanos took, Nanos usual) {
+  if (took < late_from(usual)) return {.latest = took};
+  const bool is_gross = took >= kLearning * late_from(usual);
+  return {.latest = took, .late = std::min(before.late + (is_gross ? 2 : 1), kTrustAfter)};
+}
+
+bool stay_late(const LateReplies& replies) { return replies.late == kTrustAfter && replies.untold <= kTrustAfter; }
+
+// One late asker holds a whole job's watermark back, however little it moves the mean. Returns whether one is late
+// again.
+bool follow_askers(const Askers& askers, Replies& replies) {
+  bool again = false;
+  for (const auto& [took, id] : askers) {
+    if (took < late_from(replies.usual_slowest)) {
+      replies.askers.erase(id);
+    } else if (replies.askers.contains(id) || replies.askers.size() < kMostLateAskers) {
+      again |= replies.askers.contains(id);
+      replies.askers[id] = after_reply(replies.askers[id], took, replies.usual_slowest);
+    }
+  }
+  return again;
+}
 
 void follow_replies(const Case& now, const Askers& askers, Replies& replies) {
-  replies.latest = 0;
-  replies.untold = 0;
-  for (const auto& [took, id] : askers) replies.latest += took / std::ssize(askers);
-  if (replies.lessons >= kRateSteps && replies.latest >= late_from(replies)) {
-    const bool is_gross = replies.latest >= kLearning * late_from(replies);
-    replies.late = std::min(replies.late + (is_gross ? 2 : 1), kTrustAfter);
-    return;
+  const Nanos mean = mean_reply(askers);
+  Nanos slowest = std::ranges::max(askers).first;
+  replies.several_ask |= askers.size() > 1;
+  if (replies.lessons >= kRateSteps) {
+    replies.all = after_reply(replies.all, mean, replies.usual);
+    if (follow_askers(askers, replies) || replies.all.late > 0) return;
+    // Among many askers, some other one may be late in every window. But this may also be a fault's first.
+    slowest = std::min(slowest, late_from(replies.usual_slowest));
   }
-  replies.late = 0;
+  replies.all = {.latest = mean};
   if (now.before.harmed) return;
   replies.lessons = std::min(replies.lessons + 1, kSupplyMemory);
   // The first answers come over cold connections, so the usual falls quickly. It must not follow a delay that creeps.
-  const Nanos change = replies.latest - replies.usual;
-  replies.usual += change / (replies.lessons <= kMemory ? std::min(replies.lessons, kLearning) : replies.lessons);
+  const int memory = replies.lessons <= kMemory ? std::min(replies.lessons, kLearning) : replies.lessons;
+  if (replies.askers.empty()) replies.usual += (mean - replies.usual) / memory;
+  replies.usual_slowest += (slowest - replies.usual_slowest) / memory;
 }
 
-Finding as_late_replies(const std::string& op, const Replies& replies, const Askers& askers) {
+std::optional<Finding> as_late_replies(const std::string& op, const Replies& replies, const Askers& askers) {
+  Askers late;
+  for (const auto& [id, own] : replies.askers) {
+    if (stay_late(own)) late.emplace_back(own.latest, id);
+  }
+  if (late.empty() && !stay_late(replies.all)) return std::nullopt;
+  Askers others = askers;
+  std::erase_if(others, [&](const auto& asker) { return !late.empty() && asker.second == late.front().second; });
+  const bool is_alone =
+      late.size() == 1 && (others.empty() ? replies.several_ask : mean_reply(others) < late_from(replies.usual));
+  const Nanos took = is_alone || !stay_late(replies.all) ? mean_reply(late) : replies.all.latest;
   const std::string outside = join_op(split_op(op).op, split_op(op).op);
-  Finding finding{.culprit{.kind = Trouble::slow_dependency, .op = outside},
+  const Culprit culprit{.kind = Trouble::slow_dependency,
+                        .worker = is_alone ? static_cast<int>(late.front().second) : kNobody,
+                        .op = is_alone ? "" : outside};
+  Finding finding{.culprit = culprit,
                   .op = outside,
-                  .evidence{"reply_ms", replies.latest / kMillisecond, replies.usual / kMillisecond},
+                  .evidence{"reply_ms", took / kMillisecond, replies.usual / kMillisecond},
                   .members = static_cast<int>(askers.size()),
                   .cause = Cause::blocked};
-  if (askers.empty()) return finding;
-  const WorkerId worst = std::ranges::max(askers).second;
-  finding.witness = {worst, kNobody};
-  finding.pieces = {finding.witness};
-  const auto is_late = [&](const auto& asker) { return asker.first >= late_from(replies); };
-  if (askers.size() > 1 && std::ranges::count_if(askers, is_late) == 1)
-    finding.culprit = {Trouble::slow_dependency, static_cast<int>(worst)};
+  if (const Askers& witnesses = late.empty() ? askers : late; !witnesses.empty()) {
+    finding.witness = {std::ranges::max(witnesses).second, kNobody};
+    finding.pieces = {finding.witness};
+  }
   return finding;
 }
 
@@ -61,19 +102,23 @@ Finding as_late_replies(const std::string& op, const Replies& replies, const Ask
 
 std::optional<Finding> find_late_replies(const Case& now, WorkPast& past) {
   std::map<std::string, Askers> stages = askers_by_stage(now);
-  for (auto& [op, replies] : past.replies) ++replies.untold;
-  std::erase_if(past.replies, [](const auto& stage) { return stage.second.untold > kSupplyMemory; });
+  for (auto& [op, replies] : past.replies) {
+    ++replies.all.untold;
+    for (auto& [id, own] : replies.askers) ++own.untold;
+    std::erase_if(replies.askers, [](const auto& asker) { return asker.second.untold > kMemory; });
+  }
+  std::erase_if(past.replies, [](const auto& stage) { return stage.second.all.untold > kSupplyMemory; });
   for (const auto& [op, askers] : stages) {
     if (past.replies.size() < kMostAskingStages || past.replies.contains(op))
       follow_replies(now, askers, past.replies[op]);
   }
-  const auto delay = [](const auto& stage) {
-    const Replies& replies = stage.second;
-    return replies.late == kTrustAfter && replies.untold <= kTrustAfter ? replies.latest - replies.usual : 0;
-  };
-  const auto worst = std::ranges::max_element(past.replies, {}, delay);
-  if (worst == past.replies.end() || delay(*worst) == 0) return std::nullopt;
-  return as_late_replies(worst->first, worst->second, stages[worst->first]);
+  const auto delay = [](const Finding& finding) { return finding.evidence.value - finding.evidence.typical; };
+  std::optional<Finding> worst;
+  for (const auto& [op, replies] : past.replies) {
+    std::optional<Finding> late = as_late_replies(op, replies, stages[op]);
+    if (late && (!worst || delay(*late) > delay(*worst))) worst = std::move(late);
+  }
+  return worst;
 }
 
 void add_late_replies(const Finding& finding, Symptom& symptom) {

@@ -76,14 +76,23 @@ struct Visits {
   MSGPACK_DEFINE(list, windows, cost, typical, dealt, returned)
 };
 
-// How long an outside system takes to answer a stage's asynchronous requests.
-struct Replies {
-  Nanos usual = 0, latest = 0;
-  int lessons = 0;
+struct LateReplies {
+  Nanos latest = 0;
   int late = 0;    // evidence, from the latest windows in a row in which they were
   int untold = 0;  // windows since the latest
 
-  MSGPACK_DEFINE(usual, latest, lessons, late, untold)
+  MSGPACK_DEFINE(latest, late, untold)
+};
+
+// How long an outside system takes to answer a stage's asynchronous requests.
+struct Replies {
+  Nanos usual = 0, usual_slowest = 0;  // of the askers' mean, and of whichever asker waits longest
+  int lessons = 0;
+  bool several_ask = false;
+  LateReplies all;
+  std::map<WorkerId, LateReplies> askers;  // those that are late
+
+  MSGPACK_DEFINE(usual, usual_slowest, lessons, several_ask, all, askers)
 };
 
 struct WorkPast {

@@ -63,6 +63,10 @@ Past after_rescale(Past past, bool more) {
             .failure = past.failure};
   next.usual_workers = past.usual_workers;
   next.work.replies = std::move(past.work.replies);
+  for (auto& [op, replies] : next.work.replies) {
+    replies.askers.clear();
+    replies.several_ask = false;
+  }
   next.members.resize(past.members.size());
   return next;
 }
