@@ -2,6 +2,7 @@
 // when it gives up. So between polls it lends its worker to the shipper, which then records the run.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <ctime>
 #include <thread>
@@ -37,22 +38,29 @@ class Lapse {
   template <class RecordRun>
   void check(RecordRun record_run) {
     State state = state_.load(std::memory_order_acquire);
-    if (state != State::lent) return;
-    timespec cpu{};
-    clock_gettime(cpu_clock_, &cpu);
-    if (cpu.tv_sec * kSecond + cpu.tv_nsec <= cpu_limit_ || !state_.compare_exchange_strong(state, State::lapsing))
-      return;
+    const bool is_new = state == State::lent && state_.compare_exchange_strong(state, State::watched);
+    if (!is_new && state != State::watched) return;
+    timespec time{};
+    clock_gettime(cpu_clock_, &time);
+    const Nanos cpu = time.tv_sec * kSecond + time.tv_nsec;
+    if (is_new) watched_limit_ = std::min(cpu_limit_.load(), cpu + kWorkBetweenChecks);
+    state = State::watched;
+    if (cpu <= watched_limit_ || !state_.compare_exchange_strong(state, State::lapsing)) return;
     record_run(run_);
     state_.store(State::lapsed, std::memory_order_release);
   }
 
  private:
-  enum class State : std::uint8_t { kept, lent, lapsing, lapsed };
+  // On a crowded core a thread takes many slices to reach its limit, and they would be cut as waiting. So this much CPU
+  // time is enough once a check has found the worker lent, if no call has come since.
+  static constexpr Nanos kWorkBetweenChecks = 2 * kMillisecond;
+  enum class State : std::uint8_t { kept, lent, watched, lapsing, lapsed };
 
   std::atomic<State> state_{State::kept};
   std::atomic<clockid_t> cpu_clock_{0};
   std::atomic<Nanos> cpu_limit_{0};
   Run run_;
+  Nanos watched_limit_ = 0;  // the shipper's
 };
 
 }  // namespace holdup::client
