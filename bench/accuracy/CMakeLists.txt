@@ -119,6 +119,7 @@ if(NOT HOLDUP_SANITIZE)
   open_bug(964_chores_keep_a_job_without_outputs_unsettled "not confirmed in time" --random 1 --first-seed 99100080
            --changes --tell 50)
   open_bug(965_slow_machines_draw_a_chore_out "other-wrong from" --random 1 --first-seed 99100042 --changes --tell 50)
+  open_bug(968_keeps_up_beside_a_growing_backlog "CONTRADICTION" --random 1 --first-seed 99500224 --interludes --tell 50)
   open_bug(960_a_millisecond_more_of_latency "false-none from" --random 1 --first-seed 98000039 --interludes --tell 50)
   open_bug(331_first_noisy_host "needless restart advised" --random 1 --first-seed 110001712 --mixed --tell 50)
   open_bug(340_advice_outlasts_its_fault "stale from" --random 1 --first-seed 93000061 --tasks --elastic --tell 50)

@@ -20,3 +20,23 @@ These stay open. The release before has them too.
 - **1028.** Input with no backlog that falls little by little is `fine` (`NoBacklog.AFetchThatSlowsLittleByLittle*`). Its events are those of an evening, and no fix was tried.
 - **1029.** Ten seconds of input and 45 s of a trickle can page. Lulls may now last for five minutes, and a lone source may be the one that is quiet. That mended two seeds of three.
   In the third, the first trickle seems to be learnt as the usual, so that it never counts as a lull. It has no test in the project.
+
+## The last runs
+
+These seeds had not been looked at. They compare 748082e6 with the code after all of these fixes, which also has other changes to confirmation. No recorded trace's grade changed.
+
+| jobs, with `--tell 50` | first seed | `none` at twofold harm | healthy windows with a finding | named in 10 s | confirmed in 10 s | wrong machine confirmed |
+|---|---|---|---|---|---|---|
+| 300 `--interludes` | 99500000 | 71, then 29 | 1,473, then 638 | 172 of 194 both times | 147, then 152 | 1, then 2 |
+| 500 `--mixed` | 99510000 | 8 both times | 30 both times | 296 of 301 both times | 278 both times | 9, then 8 |
+| 150 `--mixed --elastic` | 99520000 | 0 both times | 30 both times | 85 of 88 both times | 77 both times | 3 both times |
+| 100 `--everyday` | 99530000 | 0, then 2 | 22 both times | 69 of 69 both times | 66, then 67 | 11 both times |
+| 80 `--shed 7` | 99540000 | 0 both times | 44 both times | 37 of 48 both times | 35 both times | 0 both times |
+
+The two new all-clears are in a job whose input stops for a second time. One report says that a job keeps up beside a growing backlog, as it did before. That is 968 (`accuracy_open_968_*`).
+
+The 20 scripts of 505 to 511 and 520 ran on two crowded cores, before the fixes in this file. All 20 controls passed, and so did 18 scripts.
+`spark_etl_slow_executor_all_clear` proved nothing, and passed in a second run after these fixes.
+`elastic_job_without_its_sink_is_fine` **failed**, and was not run again. It gave no all-clear, but four reports advised restarting the source, whose records had become twice as dear. That is 967, which is open and has no test.
+
+The real Spark program of 810 ran once more after these fixes. Its longest spell of harm was 2 s, where it had been 37 s.
