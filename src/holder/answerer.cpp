@@ -113,6 +113,8 @@ void Answerer::start_waiting(bool with_large) {
     const Nanos waited = context_.loop.now() - question->asked_at;
     if (SliceCache::Entry* entry = cache_.begin({question->id, question->peak_bytes, question->turn, waited})) {
       scope_.spawn(work_on(question, *entry));
+      // If that step is over already, the question comes first again, or a later one could push its slice out.
+      if (next_round_) return dispatch(with_large);
     } else {
       earlier_waits = true;
     }
