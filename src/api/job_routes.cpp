@@ -77,7 +77,7 @@ using JobFilter = std::function<bool(const std::string&)>;
 Entries own_entries(const Call& call, const JobFilter& wanted) {
   const Nanos now = call.status.time;
   std::map<std::string, Json> jobs;
-  std::set<std::string> on_time;
+  std::set<std::string> on_time, behind;
   const auto entry = [&](const std::string& job) -> Json& {
     const Json blank{{"job", job},     {"running", false}, {"fresh", false}, {"overdue", false},
                      {"ended", false}, {"first", nullptr}, {"last", nullptr}};
@@ -85,6 +85,10 @@ Entries own_entries(const Call& call, const JobFilter& wanted) {
   };
   for (const store::ReportStore::Range& range : call.services.backend.reports().jobs()) {
     if (!wanted(range.job) || !call.status.serves(range.job)) continue;
+    if (call.services.remote_jobs.has_listed_after(range.job, range.last)) {
+      behind.insert(range.job);
+      continue;
+    }
     Json& job = entry(range.job);
     job.update({{"fresh", is_fresh(range.last, now)}, {"first", range.first}, {"last", range.last}});
     const bool is_advancing = call.services.index.is_advancing(range) || report_age(range.last, now) <= kOverdueAfter;
@@ -100,7 +104,7 @@ Entries own_entries(const Call& call, const JobFilter& wanted) {
     const bool is_winding_up = state.departed && job.value("generation", 0U) == state.generation;
     const bool has_no_report_of_its_own = state.reported_through() > state.published && !is_winding_up;
     if (call.has_aged_out(state.job)) job.update({{"aged_out", true}, {"aged_out_through", state.published}});
-    if (!call.status.serves(state.job)) {
+    if (!call.status.serves(state.job) || behind.contains(state.job)) {
       job.update({{"overdue", state.running}, {"waiting_for", "the peers that keep its reports"}});
     } else if (state.running && (has_no_report_of_its_own || !on_time.contains(state.job) || lacks_room(state, now))) {
       if (call.status.ready && state.sealed <= state.published)

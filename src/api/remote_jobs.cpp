@@ -33,7 +33,7 @@ std::shared_ptr<const RemoteJobs::Entries> RemoteJobs::get(const peer::Status& s
   return entries_;
 }
 
-RemoteJobs::Entries RemoteJobs::gather(const peer::Status& status) const {
+RemoteJobs::Entries RemoteJobs::gather(const peer::Status& status) {
   const std::vector<cluster::Keeping::Group>& groups = status.keeping->groups;
   std::set<std::size_t> lacking;
   for (std::size_t group = 0; group < groups.size(); ++group) {
@@ -57,8 +57,18 @@ RemoteJobs::Entries RemoteJobs::gather(const peer::Status& status) const {
         failed.insert(peer);
         continue;
       }
-      for (Json& job : *jobs) entries[job.value("job", "")].swap(job);
       for (const std::size_t group : asked.at(peer)) lacking.erase(group);
+      for (Json& job : *jobs) {
+        const std::string name = job.value("job", "");
+        const WindowId last = job["last"].is_number() ? job["last"].get<WindowId>() : 0;
+        if (has_listed_after(name, last) && !job.contains("aged_out")) {
+          failed.insert(peer);
+          lacking.insert(status.keeping->number_of(name));
+          continue;
+        }
+        listed_.note(name, last);
+        entries[name].swap(job);
+      }
     }
   }
 }

@@ -78,6 +78,31 @@ TEST_F(ThreeKeepers, ARelayNeverServesLessThanBefore) {
   }
 }
 
+TEST_F(ThreeKeepers, TheListOfJobsNeverGoesBack) {
+  const auto listed = [&] {
+    // A change of keepers has the list gathered afresh.
+    peers[0].backend.change(
+        [](peer::Status& status) { status.keeping = std::make_shared<cluster::Keeping>(*status.keeping); });
+    return peers[0].json("/api/v1/jobs")["jobs"].at(1);
+  };
+  WindowId newest = kStart + 2;
+  for (const auto& [ahead, behind] : {std::pair(1, 2), std::pair(2, 1)}) {
+    fall_behind(behind);
+    peers.at(ahead).publish(there, ".");
+    EXPECT_EQ(listed()["last"], ++newest);
+    catch_up(behind);
+    EXPECT_EQ(listed()["last"], newest);
+    fall_behind(ahead);
+    EXPECT_EQ(listed()["waiting_for"], "the peers that keep its reports");
+    catch_up(ahead);
+    peers.at(behind).publish(there, ".");
+  }
+
+  peers[0].publish(there, "..");
+  peers[0].backend.change([](peer::Status& status) { status.keeping = std::make_shared<cluster::Keeping>(); });
+  EXPECT_EQ(listed()["last"], nullptr);
+}
+
 TEST_F(ThreeKeepers, ARelayNeverServesLessThanItHasStreamed) {
   fall_behind(2);
   const auto publish = [&](const Client::Headers&) { peers[1].publish(there, "."); };
