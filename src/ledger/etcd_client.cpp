@@ -1,10 +1,12 @@
 #include "ledger/etcd_client.hpp"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 #include <httplib.h>
 #include <simdjson.h>
 
 #include "base/hash.hpp"
+#include "ledger/change_log.hpp"
 #include "ledger/etcd_fields.hpp"
 #include "ledger/protobuf.hpp"
 
@@ -236,8 +238,38 @@ void EtcdClient::retrace(Outline& outline, Revision to) const {
   if (outline.revision < to) throw Error("etcd does not answer");
 }
 
+// etcd keeps only seconds of history, which a scan of a large ledger can outlast. So what was read is not read again.
 Revision EtcdClient::scan(const std::function<void(Write)>& take) const {
-  return scan(0, false, [&take](Write write) { take(without_prefix(std::move(write))); });
+  std::map<std::string, Revision> taken;
+  const auto pass_on = [&](Write write) {
+    taken[write.key] = write.revision;
+    if (!write.value) taken.erase(write.key);
+    take(without_prefix(std::move(write)));
+  };
+  for (;;) {
+    try {
+      return taken.empty() ? scan(0, false, pass_on) : scan_changes(taken, pass_on);
+    } catch (const Compacted&) {
+      spdlog::debug("ledger: a compaction overtook a scan after {} keys", taken.size());
+    }
+  }
+}
+
+Revision EtcdClient::scan_changes(std::map<std::string, Revision> known, const std::function<void(Write)>& take) const {
+  std::vector<std::string> changed;
+  const Revision revision = scan(0, true, [&](Write write) {
+    const auto before = known.extract(write.key);
+    if (!before || before.mapped() != write.revision) changed.push_back(std::move(write.key));
+  });
+  for (const auto& [deleted, written_at] : known) take({deleted, std::nullopt, revision});
+  for (const std::string& key : changed) {
+    const std::string reply =
+        call("KV/Range", ProtoWriter().bytes(RangeField::key, key).number(RangeField::revision, revision));
+    const std::vector<ProtoReader> found = ProtoReader(reply).list(RangeReplyField::pairs);
+    if (found.empty()) throw Error("etcd did not send a key that it had listed");
+    take(write_of(found.front()));
+  }
+  return revision;
 }
 
 Revision EtcdClient::scan(Revision revision, bool keys_only, const std::function<void(Write)>& take) const {
@@ -265,8 +297,10 @@ Revision EtcdClient::scan(Revision revision, bool keys_only, const std::function
 }
 
 Update EtcdClient::snapshot() const {
+  Contents contents;
   Update update{.snapshot = true};
-  update.revision = scan([&update](Write write) { update.writes.push_back(std::move(write)); });
+  update.revision = scan([&contents](Write write) { overlay(contents, {std::move(write)}); });
+  for (auto& [key, write] : contents) update.writes.push_back(std::move(write));
   return update;
 }
 

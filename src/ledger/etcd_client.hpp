@@ -69,6 +69,7 @@ class EtcdClient {
   // False if the roster is no longer at the version that `roster` states.
   bool write_roster(const Roster& roster) const;
   // Passes on every key, and returns the revision that they are of. Linearizable. Throws Damaged, as `head` does.
+  // A key that changes meanwhile may be passed on again, with no value if it was deleted.
   Revision scan(const std::function<void(Write)>& take) const;
   Update snapshot() const;
   // Delivers what follows `revision`, until `deliver` returns false or there is silence. Throws if that is compacted.
@@ -99,6 +100,8 @@ class EtcdClient {
   std::optional<Revision> transact(std::string_view request) const;
   // These pass on keys with their prefixes.
   Revision scan(Revision revision, bool keys_only, const std::function<void(Write)>& take) const;
+  // What differs from the `known` revisions of keys.
+  Revision scan_changes(std::map<std::string, Revision> known, const std::function<void(Write)>& take) const;
   void watch_all(Revision revision, const std::function<bool(Update)>& deliver) const;
 
   GrpcChannel& channel_;

@@ -116,6 +116,13 @@ class RealEtcd : public testing::Test {
   std::vector<std::optional<Revision>> commit(const std::vector<Transaction>& all) const {
     return client.commit_together(all);
   }
+  void compact(Revision revision) {
+    const ChildProcess etcdctl(
+        {{"/usr/bin/etcdctl", "--endpoints=unix://client:0", "compact", "--physical", std::to_string(revision)},
+         {},
+         cluster.directory(0)});
+    ASSERT_TRUE(eventually([&] { return etcdctl.exit().has_value(); }));
+  }
 
   Cluster cluster;
   const Member member{cluster.options(0)};
@@ -127,11 +134,7 @@ TEST_F(RealEtcd, AWatchFromBeforeACompactionMissesNoDeletion) {
   const Revision seen = cluster[0].put("key", "value");
   ASSERT_TRUE(eventually([&] { return cluster[0].commit({{}, {{"key", std::nullopt}}}).has_value(); }));
   const Revision last = cluster[0].put("later", "value");
-  const ChildProcess compact(
-      {{"/usr/bin/etcdctl", "--endpoints=unix://client:0", "compact", "--physical", std::to_string(seen + 1)},
-       {},
-       cluster.directory(0)});
-  ASSERT_TRUE(eventually([&] { return compact.exit().has_value(); }));
+  compact(seen + 1);
 
   EXPECT_THROW(client.outline(seen), Compacted);
   Contents contents{{"key", {}}};
@@ -145,6 +148,28 @@ TEST_F(RealEtcd, AWatchFromBeforeACompactionMissesNoDeletion) {
     overlay(contents, client.snapshot().writes);
   }
   EXPECT_THAT(contents, testing::ElementsAre(testing::Key("later")));
+}
+
+TEST_F(RealEtcd, AScanThatCompactionsOvertakeReadsOnlyWhatItStillLacks) {
+  Transaction filling;
+  for (int key = 100; key < 400; ++key) {
+    filling.writes.push_back({std::to_string(key), "old"});
+    if (key % 50 == 49) client.commit(std::exchange(filling, {}));
+  }
+  Contents contents;
+  int taken = 0;
+  Revision last = 0;
+  const Revision revision = client.scan([&](Write write) {
+    overlay(contents, {std::move(write)});
+    if (++taken % 80 != 0 || taken > 240) return;
+    last = client.commit({{}, {{std::to_string(100 + taken / 80), std::nullopt}, {"110", std::to_string(taken)}}}).value();
+    compact(last);
+  });
+  EXPECT_GE(revision, last);
+  EXPECT_LT(taken, 310);
+  EXPECT_EQ(contents.size(), 297);
+  EXPECT_FALSE(contents.contains("101") || contents.contains("103"));
+  EXPECT_EQ(contents.at("110").value, "240");
 }
 
 TEST_F(RealEtcd, AFullLedgerTakesDeletions) {
