@@ -11,6 +11,8 @@
 namespace holdup::assembler {
 namespace {
 
+using Step = Turns::Step;
+
 // Another peer may reach a holder that this one cannot, or not lose its call.
 constexpr Nanos kClaimLapsesAfter = 10 * kSecond;
 constexpr Nanos kCheckEvery = 100 * kMillisecond;
@@ -39,7 +41,10 @@ void Assembler::note_change() {
   for (const std::string& name : change.jobs) {
     const auto work = work_.find(name);
     if (work == work_.end() || !work->second.elsewhere) stirred_.insert(name);
-    if (work != work_.end() && work->second.is_idle()) turns_.note_progress(work->second.stream);
+    const cluster::Job* job = context_.ledger().job(name);
+    if (work == work_.end() || job == nullptr) continue;
+    const Step step = std::exchange(work->second.head, job->head) == job->head ? Step::seal : Step::publish;
+    if (work->second.is_idle()) turns_.note_progress(step, work->second.stream);
   }
 }
 
@@ -112,7 +117,7 @@ void Assembler::start_work(const std::string& name, const cluster::Job& job) {
   const Nanos unsealed_for = work.seal_stall.update(due ? job.record->revision : 0, now);
   work.stream = job.record->stream;
   if (due && !work.sealing && !is_too_soon_to_poll(*job.record) &&
-      turns_.is_mine(work.stream, job.record->next, sealing_.has_line() ? 0 : unsealed_for)) {
+      turns_.is_mine(Step::seal, work.stream, job.record->next, sealing_.has_line() ? 0 : unsealed_for)) {
     scope_.spawn(seal(work, name));
   }
 
@@ -121,7 +126,7 @@ void Assembler::start_work(const std::string& name, const cluster::Job& job) {
   const Nanos unpublished_for = work.publish_stall.update(next == end ? 0 : next->first, now);
   work.claimed_at.erase(work.claimed_at.begin(), work.claimed_at.upper_bound(job.head));
   const Nanos due_for = std::max(due ? unsealed_for : 0, next != end ? unpublished_for : 0);
-  work.elsewhere = (due_for < kWindowLength / 2 || due_for > kHurryFor || turns_.is_advancing(work.stream)) &&
+  work.elsewhere = (due_for < kWindowLength / 2 || due_for > kHurryFor || turns_.is_advancing(next == end ? Step::seal : Step::publish, work.stream)) &&
                    turns_.is_for_another(work.stream, job.record->next) &&
                    (next == end || turns_.is_for_another(work.stream, next->first));
   if (!work.elsewhere && ((due && !work.sealing) || next != end)) waiting_.insert(waiting_.end(), name);
@@ -140,7 +145,7 @@ void Assembler::start_work(const std::string& name, const cluster::Job& job) {
     const Nanos lead = head_start(std::max<std::size_t>(next->second->spec.workers, next->second->keys.size()));
     const Nanos waited = i == 0 ? std::max<Nanos>(stalled_for - lead, 0) : 0;
     if (work.publishing.contains(next->first) || (waited == 0 && (claimed || unclaimed_for < lead))) continue;
-    if (turns_.is_mine(work.stream, next->first, waited)) scope_.spawn(publish(work, name, next->second));
+    if (turns_.is_mine(Step::publish, work.stream, next->first, waited)) scope_.spawn(publish(work, name, next->second));
   }
 }
 

@@ -22,6 +22,11 @@ bool has_waited_enough(std::size_t rank, Nanos stalled_for, Nanos allowance) {
 
 }  // namespace
 
+void Turns::note_progress(Step step, StreamId stream) {
+  progress_at_[stream % wire::kGroups] = context_.loop.now();
+  if (step == Step::publish) published_at_[stream % wire::kGroups] = context_.loop.now();
+}
+
 void Turns::count_work() {
   const cluster::LedgerState& ledger = context_.ledger();
   const cluster::Ref<wire::Span> span = ledger.span_of(ledger.spans_end());
@@ -90,12 +95,12 @@ bool Turns::is_for_another(StreamId stream, WindowId window) const {
   return group && rank_among(*span, *group) > 0;
 }
 
-bool Turns::is_mine(StreamId stream, WindowId window, Nanos stalled_for) const {
+bool Turns::is_mine(Step step, StreamId stream, WindowId window, Nanos stalled_for) const {
   const cluster::Ref<wire::Span> span = context_.ledger().span_from(window);
   const auto group = span ? span->group_of(stream) : std::nullopt;
   if (!group) return has_waited_enough(context_.roll.rank(stream + window), stalled_for, allowance());
   // A group that keeps up rests until the next window closes.
-  const Nanos group_stalled_for = context_.loop.now() - progress_at_[stream % wire::kGroups] - kWindowLength;
+  const Nanos group_stalled_for = context_.loop.now() - progress_at(step, stream) - kWindowLength;
   const Nanos waited = std::max({std::min(stalled_for, group_stalled_for), stalled_for - kAnyoneAfter, Nanos{0}});
   return has_waited_enough(rank_among(*span, *group), waited, allowance_);
 }

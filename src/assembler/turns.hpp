@@ -19,17 +19,19 @@ constexpr Nanos head_start(std::size_t workers) {
 
 class Turns {
  public:
+  enum class Step { seal, publish };
+
   explicit Turns(const cluster::Context& context) : context_(context) {}
 
-  bool is_mine(StreamId stream, WindowId window, Nanos stalled_for) const;
+  bool is_mine(Step step, StreamId stream, WindowId window, Nanos stalled_for) const;
   // Whether the window is of a group, and another peer comes first for it.
   bool is_for_another(StreamId stream, WindowId window) const;
   // Judges the peers again, now and then. Returns whether that has changed any group's line.
   bool review();
-  // Another peer has sealed or published a window of this stream.
-  void note_progress(StreamId stream) { progress_at_[stream % wire::kGroups] = context_.loop.now(); }
-  bool is_advancing(StreamId stream) const {
-    return context_.loop.now() < progress_at_[stream % wire::kGroups] + kWindowLength / 2;
+  // Another peer has taken that step for a window of this stream.
+  void note_progress(Step step, StreamId stream);
+  bool is_advancing(Step step, StreamId stream) const {
+    return context_.loop.now() < progress_at(step, stream) + kWindowLength / 2;
   }
   // Times a turn at publishing while the result lives, if the window is of one of this peer's own groups.
   std::shared_ptr<void> time_turn(StreamId stream, WindowId window);
@@ -40,11 +42,15 @@ class Turns {
 
  private:
   Nanos allowance() const;
+  // A peer that cannot read its disk still seals, so seals are no sign that reports will come.
+  Nanos progress_at(Step step, StreamId stream) const {
+    return (step == Step::publish ? published_at_ : progress_at_)[stream % wire::kGroups];
+  }
   // How many able holders come before this peer.
   std::size_t rank_among(const wire::Span& span, wire::GroupId group) const;
 
   const cluster::Context& context_;
-  std::array<Nanos, wire::kGroups> progress_at_{};
+  std::array<Nanos, wire::kGroups> progress_at_{}, published_at_{};
   Nanos pieces_of_work_ = 0;
   std::multiset<Nanos> turns_begun_;  // of those that are being timed
   Nanos last_turn_took_ = 0, last_turn_ended_ = 0;

@@ -1,4 +1,5 @@
 // A cluster that has become a fleet: where its reports are, and what they survive.
+#include "analysis/open_bugs.hpp"
 #include "cluster/protocol.hpp"
 #include "peer/fleet_fixture.hpp"
 #include "wire/rpc.hpp"
@@ -167,6 +168,34 @@ TEST_F(Fleet, AnalysesEachWindowOnceWhenAllPeersAreEquallySlow) {
   stage.world.run_for(20 * kSecond);
   ASSERT_EQ(total("reports_published"), published);
   EXPECT_EQ(total("windows_analysed"), begun);
+}
+
+TEST_F(Fleet, OnePeersSlowDiskMakesNoReportLate) {
+  const WindowId from = window_at(stage.world.now());
+  for (auto& [address, peer] : peers) {
+    peer.set_conditions(0, 100 * kMillisecond);
+    peer.boot()->loop.read_delay = 4 * kSecond;
+    stage.world.run_for(8 * kSecond);
+    peer.set_conditions(0, kMillisecond);
+    peer.boot()->loop.read_delay = 0;
+    stage.world.run_for(5 * kSecond);
+  }
+  for (const auto& [job, source] : sources) {
+    for (WindowId window = from; window < window_at(stage.world.now()) - 3; ++window)
+      EXPECT_LT(oracle.reports(job).at(window).published_at - window_start(window + 1), 3 * kSecond) << window - from;
+  }
+}
+
+TEST_F(Fleet, AWipedPeerIsReadyInSecondsHoweverLongTheHistory) {
+  for (auto& [address, peer] : peers) peer.set_conditions(0, 5 * kMillisecond);
+  stage.world.run_for(150 * kSecond);
+  sim::Machine& wiped = peers.at("a");
+  wiped.kill();
+  wiped.disk.restore({});
+  wiped.start();
+  const Nanos began = stage.world.now();
+  ASSERT_TRUE(within(60, [&] { return wiped.ready(); }));
+  EXPECT_OPEN_BUG(330, stage.world.now() - began, testing::Lt(10 * kSecond));
 }
 
 }  // namespace
