@@ -5,7 +5,9 @@
 **Mended in part.** A job may now shed only in a run that overloads it. A window may be `unanalysed` only if all of it was shed. Where the peers are well or fail singly, a report comes within 10 s of its seal.
 Random runs also draw peers and zones that can be called but cannot call.
 
-**321 is open.** Simulated jobs are too small to shed unless a run allows it. It was first allowed in runs whose sources fail too, and `simulate --placed 112` then shed with no overload.
+[A later file](321-624-943-when-shedding-begins.md) tells what became of the rest.
+
+**321 was left open.** Simulated jobs are too small to shed unless a run allows it. It was first allowed in runs whose sources fail too, and `simulate --placed 112` then shed with no overload.
 The likely cause is that a source that has been cut off times its deliveries from before the cut, so a longer cut after a shorter one looks like a growing backlog.
 No fix was tried. Such runs are left out of the check for now, and `CutSource.ShedsNothingAfterShortCutsAndLongerOnes` is the expected failure.
 

@@ -21,6 +21,9 @@ constexpr Nanos kTrendTime = 2 * kSecond;
 constexpr Nanos kLongestDip = 6 * kSecond;
 // How long a job's reports take with no queue is first shown by its first.
 constexpr Nanos kLongestStart = 3 * kSecond;
+// Peers take up to this long to tell of one burst of deliveries. Pressure lasts if there have lately been three.
+constexpr Nanos kBurstLength = 800 * kMillisecond, kLongestLull = 2 * kSecond;
+constexpr std::size_t kLastingBursts = 3;
 
 // This is enough for three times the cluster's capacity. With fewer slices, paths are too short to judge by.
 constexpr int kUsualKept = 3;
@@ -57,12 +60,17 @@ void Pace::note(const Reading& reading) {
   }
   delay_ = std::max(own, last_report_delay_);
   note_trend(delays_, reading.at, delay_, kTrendTime);
+  note_slow_delivery(reading);
   note_trend(deliveries_, reading.at, reading.strain.delay, kLongestDip);
   pressed_ = reading.strain.delay >= kSlowDelivery || reading.strain.busy >= kBusy;
   nearly_full_ = reading.strain.delay >= kSlowDelivery || reading.strain.busy >= kNearlyFull;
   full_ = reading.strain.delay >= kSlowDelivery && reading.strain.busy >= kNearlyFull;
+  lasting_ = reading.strain.busy >= kBusy || slow_deliveries_at_.size() == kLastingBursts;
+  grown_ &= !reading.upset && (reading.strain.delay == 0 || reading.strain.delay >= kSlowDelivery);
+  recovering_ = reading.upset || (recovering_ && (lateness > kOverdueWait || reading.sealed_for > kSecond));
+  overdue_ = lasting_ && !recovering_ && reading.sealed_for >= kOverdueWait;
 
-  const bool blameless = !pressed_ || reading.upset || raised || starting;
+  const bool blameless = !pressed_ || reading.upset || reading.relieved || raised || starting;
   const Nanos slowest = reading.strain.delay < kSlowDelivery
                             ? reading.strain.delay
                             : std::ranges::max(deliveries_, {}, &std::pair<Nanos, Nanos>::second).second;
@@ -73,6 +81,15 @@ void Pace::note(const Reading& reading) {
   const Nanos earned = has_backlog ? std::min(own, reading.sealed_for + growth) : own;
   excused_ = blameless ? lateness : std::clamp(excused_, lateness - earned, lateness);
   lost_ = std::max(lateness - excused_, growth);
+}
+
+void Pace::note_slow_delivery(const Reading& reading) {
+  std::deque<Nanos>& times = slow_deliveries_at_;
+  const bool is_slow = reading.strain.delay >= kSlowDelivery;
+  if (!is_slow || (!times.empty() && reading.at - times.back() > kLongestLull)) times.clear();
+  const bool is_new = deliveries_.empty() || deliveries_.back().second != reading.strain.delay;
+  if (is_slow && is_new && (times.empty() || reading.at - times.back() >= kBurstLength)) times.push_back(reading.at);
+  if (times.size() > kLastingBursts) times.pop_front();
 }
 
 void Pace::note_backlog(Nanos delivery, bool blameless) {
@@ -99,16 +116,19 @@ wire::Shed Pace::next(wire::Shed shed, WindowId window, bool may_pay) const {
   const int kept = kSlicesPerWindow - shed.slices;
   const bool begun = shed.raised != 0;
   const bool queued = begun && queues(kept);
-  const int fewer = kept > kUsualKept             ? kUsualKept
+  // A job that has only just had one slice too many back is close to fitting.
+  const int fewer = kept > kUsualKept             ? std::max(shed.slices > 0 ? kept * 2 / 3 : 0, kUsualKept)
                     : delay_ > 3 * kLongDelay / 2 ? 1
                     : delay_ > kLongDelay         ? std::max(kept - 1, 1)
                                                   : kept;
   const Nanos most_lost =
-      std::clamp(backlog_, full_ ? kMostLostGroundIfFull : kMostLostGround, kMostLostGroundInBacklog);
-  const bool worsens = lost_ >= most_lost || (queued && fall() < kDraining);
+      std::clamp(grown_ ? 0 : backlog_, full_ ? kMostLostGroundIfFull : kMostLostGround, kMostLostGroundInBacklog);
+  // A short queue costs no answer its time, so it is left to drain unless it grows.
+  const bool queue_harms = delay_ > kLongDelay / 2 ? fall() < kDraining : delay_ > 2 * kQueueing && fall() < -kDraining;
+  const bool worsens = (lost_ >= most_lost && (begun || lasting_)) || (queued && queue_harms);
   // Steps below the usual are mostly for the backlog, and say little of what fits.
   const int too_few = !begun ? kLikelyTooFew : kept > kUsualKept ? shed.slices : shed.too_few;
-  if (may_pay && worsens && fewer < kept && window - shed.raised >= kStepShowsAfter)
+  if (((may_pay && worsens) || (overdue_ && shed.slices == 0)) && fewer < kept && window - shed.raised >= kStepShowsAfter)
     return {kSlicesPerWindow - fewer, too_few, window, window};
   if (!begun || shed.slices == 0) return begun && window - shed.eased < kWaryWindows ? shed : wire::Shed{};
 

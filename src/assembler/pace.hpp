@@ -5,9 +5,10 @@
 //   delay     the cluster's own part of that: delivering the segments, and the wait from the seal to the report;
 //   ground    the lateness that has built up while the cluster was pressed, and has not been made up since.
 //
-// A job begins to shed only when it has lost seconds of ground. Lateness that comes from a pause, a failure or a late
-// source is no lost ground, and a backlog that is clearing loses none, however long it is. Once it sheds, it gets its
-// slices back one by one, and loses some again as soon as its reports queue.
+// A job begins to shed when it has lost seconds of ground, and the pressure lasts. Lateness that comes from a pause, a
+// failure or a late source is no lost ground, and a backlog that is clearing loses none, however long it is. It also
+// sheds when a sealed window is overdue, and no outage is to blame. Once it sheds, it gets its slices back one by one,
+// and loses some again as soon as its reports queue.
 #pragma once
 
 #include <deque>
@@ -16,6 +17,9 @@
 #include "cluster/protocol.hpp"
 
 namespace holdup::assembler {
+
+// From a window's seal. A decision and the counting then leave its report within 10 s.
+inline constexpr Nanos kOverdueWait = 7 * kSecond;
 
 class Pace {
  public:
@@ -26,13 +30,19 @@ class Pace {
     std::optional<Nanos> reported_after;  // its seal, if a report has come since the last reading
     cluster::Strain strain;               // as cluster::strain_of gives it
     wire::Shed shed;
-    bool upset = false;  // a peer has just come, gone or paused, or another job has begun to shed more
+    bool upset = false;     // a peer has just come, gone or paused
+    bool relieved = false;  // some job has just begun to shed more
   };
 
+  // For a job that has grown heavy while the cluster was well. If its sources lag already, no outage has made them.
+  void begin_as_grown() {
+    grown_ = true;
+    starting_until_ = 0;
+  }
   // Call it several times a second.
   void note(const Reading& reading);
   bool is_behind() const;
-  // For the span that ends with that window. Unless the job `may_pay`, it is only given slices back.
+  // For the span that ends with that window. Unless the job `may_pay` or is overdue, it is only given slices back.
   wire::Shed next(wire::Shed shed, WindowId window, bool may_pay) const;
 
  private:
@@ -40,6 +50,7 @@ class Pace {
   Nanos fall() const { return delays_.empty() ? 0 : delays_.front().second - delay_; }
   bool queues(int kept) const;
   void note_backlog(Nanos delivery, bool blameless);
+  void note_slow_delivery(const Reading& reading);
 
   Nanos delay_ = 0, last_report_delay_ = 0;
   std::deque<std::pair<Nanos, Nanos>> delays_;      // lately, each after its time
@@ -50,7 +61,13 @@ class Pace {
   // they take beyond that is lost ground.
   Nanos backlog_ = 0;
   std::optional<Nanos> least_delivery_;
-  bool pressed_ = false, nearly_full_ = false, full_ = false;
+  // A source's last delivery stays in the readings for seconds, though it may only have been cut off, and then ended.
+  // So pressure lasts only while slow deliveries keep coming. These are the times of recent ones, about one a second.
+  std::deque<Nanos> slow_deliveries_at_;
+  bool pressed_ = false, lasting_ = false, nearly_full_ = false, full_ = false;
+  bool grown_ = false;       // until its deliveries are quick, or the cluster is upset
+  bool recovering_ = false;  // its reports have not been in time since the last upset
+  bool overdue_ = false;
   std::optional<Nanos> starting_until_;
   WindowId raised_ = 0;
 };

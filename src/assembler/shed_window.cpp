@@ -18,7 +18,9 @@ int slices_to_shed(const cluster::Context& context, const cluster::Job& job, con
   const bool is_old = context.open_window() - window >= kOldestAnalysed;
   const bool followed =
       std::distance(job.manifests.upper_bound(window), job.manifests.end()) >= kWindowsForAnAnswer - 1;
-  return is_old && followed ? kSlicesPerWindow : shed.slices;
+  const auto overdue = context.overdue_through.find(manifest.stream);
+  const bool is_overdue = overdue != context.overdue_through.end() && window <= overdue->second;
+  return (is_old && followed) || is_overdue ? kSlicesPerWindow : shed.slices;
 }
 
 analysis::WindowSpec with_slices_shed(const cluster::Manifest& manifest, int slices, std::span<const Stock> stocks) {

@@ -58,6 +58,7 @@ wire::Task<> Shedder::keep_watching() {
     note_upsets(elapsed);
     const auto time = context_.roll.time();
     context_.overloading.clear();
+    context_.overdue_through.clear();
     for (auto& [stream, watch] : watches_) {
       measure_strain(stream, elapsed, weighs);
       const cluster::Job* job = context_.ledger().job(watch.job);
@@ -70,6 +71,7 @@ wire::Task<> Shedder::keep_watching() {
 
 void Shedder::weigh_jobs() {
   std::map<StreamId, Watch> before = std::exchange(watches_, {});
+  const std::unordered_set<StreamId> light = std::exchange(light_, {});
   for (const auto& [name, job] : context_.ledger().jobs) {
     const StreamId stream = job.record->stream;
     const cluster::Manifest* latest = job.manifests.empty() ? nullptr : job.manifests.rbegin()->second.get();
@@ -78,8 +80,14 @@ void Shedder::weigh_jobs() {
     const std::uint64_t lately = before.contains(stream) ? before.at(stream).weight : 0;
     const std::uint64_t weight =
         std::max(latest == nullptr ? 0 : weight_of(*latest), starved ? lately : lately / 16 * 15);
-    if (weight < context_.least_shed_weight || !job.needed_from()) continue;
+    if (!job.needed_from()) continue;
+    if (weight < context_.least_shed_weight) {
+      if (latest != nullptr) light_.insert(stream);
+      continue;
+    }
+    const bool has_grown = light.contains(stream) && upset_at_ < context_.loop.now() - kBetweenUpsets;
     watches_.insert(before.extract(stream));
+    if (has_grown) watches_[stream].pace.begin_as_grown();
     watches_[stream].job = name;
     watches_[stream].weight = weight;
   }
@@ -103,12 +111,12 @@ void Shedder::note_upsets(Nanos elapsed) {
   for (const auto& [peer, record] : context_.ledger().peers) {
     if (const auto& health = context_.roll.health(peer)) boots.insert(health->boot);
   }
-  if (std::exchange(live_boots_, boots) != boots && !watches_.empty() && peers_changed_at_ < now - kBetweenUpsets)
+  if (std::exchange(live_boots_, boots) != boots && !(watches_.empty() && light_.empty()) && peers_changed_at_ < now - kBetweenUpsets)
     upset_at_ = peers_changed_at_ = now;
   if (elapsed > kOwnPause || !context_.mirror.fresh()) upset_at_ = now;
   for (const auto& [stream, watch] : watches_) {
     const WindowId raised = cluster::shed_of(context_.ledger(), stream).raised;
-    if (raised > std::exchange(last_raised_, std::max(last_raised_, raised))) upset_at_ = now;
+    if (raised > std::exchange(last_raised_, std::max(last_raised_, raised))) relieved_at_ = now;
   }
 }
 
@@ -120,7 +128,8 @@ void Shedder::read_pace(const cluster::Job& job, Watch& watch, Nanos cluster_tim
   Pace::Reading reading{.at = now,
                         .strain = cluster::strain_of(context_.ledger(), context_.roll, job.record->stream),
                         .shed = cluster::shed_of(context_.ledger(), job.record->stream),
-                        .upset = upset_at_ > now - kUpsetFor};
+                        .upset = upset_at_ > now - kUpsetFor,
+ .relieved = relieved_at_ > now - kUpsetFor};
   std::map<WindowId, Nanos>& waiting = watch.sealed_at;
   if (waiting.contains(job.head)) reading.reported_after = now - waiting.at(job.head);
   if (watch.sealed != 0 && job.head > watch.sealed) reading.reported_after = 0;
@@ -129,6 +138,9 @@ void Shedder::read_pace(const cluster::Job& job, Watch& watch, Nanos cluster_tim
   reading.lateness = cluster_time - window_start((waiting.empty() ? job.record->next : waiting.begin()->first) + 1);
   reading.sealed_for = waiting.empty() ? 0 : now - waiting.begin()->second;
   watch.pace.note(reading);
+  for (const auto& [window, sealed_at] : waiting) {
+    if (now - sealed_at >= kOverdueWait) context_.overdue_through[job.record->stream] = window;
+  }
 
   const int slices = reading.shed.slices, before = std::exchange(watch.logged, slices);
   if (slices > before)

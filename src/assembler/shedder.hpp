@@ -6,8 +6,11 @@
 // the span before. Nothing here bears on whether a report is true, as each report's spec says what it went without.
 //
 // A job's weight is the events of a whole window, and some more for each worker.
-// Of the jobs that are behind, only the heaviest pay. A lighter one loses nothing until those have no more to give.
+// Of the jobs that are behind, only the heaviest pay. A lighter one loses nothing until those have no more to give,
+// or its own window is overdue.
 #pragma once
+
+#include <unordered_set>
 
 #include "assembler/pace.hpp"
 #include "cluster/context.hpp"
@@ -43,8 +46,9 @@ class Shedder {
 
   cluster::Context& context_;
   std::map<StreamId, Watch> watches_;
+  std::unordered_set<StreamId> light_;  // too light to watch, when they were last weighed
   std::set<std::uint64_t> live_boots_;
-  std::optional<Nanos> upset_at_, peers_changed_at_;
+  std::optional<Nanos> upset_at_, relieved_at_, peers_changed_at_;
   WindowId last_raised_ = 0;  // for any job
   wire::Scope scope_;
 };

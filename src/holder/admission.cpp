@@ -212,7 +212,7 @@ wire::Task<wire::Put::Reply> Admission::put(wire::Put request) {
     count(reply.statuses[place]);
     if (reply.statuses[place] == PutStatus::sealed) late_bytes += request.blobs[place].size();
   }
-  time_delivery(request, segments.bytes + late_bytes + request.offer.bytes * request.offer.segments);
+  time_delivery(request, segments.bytes + late_bytes + bytes_kept_waiting(request));
   if (const OpenStream* stream = streams_.find(request.stream)) {
     reply.open_from = first_slice(stream->record->decided + 1);
     reply.notice = notice_for(*stream->table, request.source);
@@ -245,6 +245,13 @@ void Admission::note_statements_synced(StreamId id, const Batch& batch) {
     if (window != stream->windows.end())
       window->second.filed.add(window->first, batch.items[i].bytes, batch.statements[i]);
   }
+}
+
+// While reports are due it is they that will free room, and if they are only stalled, shedding would not help.
+std::uint64_t Admission::bytes_kept_waiting(const wire::Put& request) {
+  const OpenStream* stream = request.offer.segments == 0 ? nullptr : streams_.find(request.stream);
+  const cluster::Job* job = stream == nullptr ? nullptr : context_.ledger().job(stream->name);
+  return job == nullptr || job->head < job->record->sealed ? 0 : request.offer.bytes * request.offer.segments;
 }
 
 void Admission::time_delivery(const wire::Put& request, std::uint64_t bytes) {

@@ -49,6 +49,7 @@ class Admission {
   bool lacks_room_for(StreamId id, const wire::Put::Offer& offer);
   void note_segments_synced(StreamId id, const Batch& batch);
   void note_statements_synced(StreamId id, const Batch& batch);
+  std::uint64_t bytes_kept_waiting(const wire::Put& request);
   void time_delivery(const wire::Put& request, std::uint64_t bytes);
   void count(wire::PutStatus status);
 

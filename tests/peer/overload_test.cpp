@@ -85,6 +85,12 @@ class Overload : public Lives {
     for (int window = kOnset; window <= last; ++window) ASSERT_EQ(report(window).shed, 0) << window;
   }
 
+  int planned_to_shed(int window) {
+    at(window);
+    const ledger::Write& span = stage.ledger.contents().at(cluster::keys::span(first + window));
+    return unpack<wire::Span>(*span.value).shed_of(record().stream).slices;
+  }
+
   void TearDown() override {
     Lives::TearDown();
     if (!HasFailure() && !stage.narrated) return;
@@ -239,9 +245,7 @@ TEST_F(Overload, IsABacklogThatGoesOnGrowing) {
   at(kOnset + 30);
   load_links(2);
   resume_peers();
-  at(kOnset + 50);
-  const ledger::Write& span = stage.ledger.contents().at(cluster::keys::span(first + kOnset + 50));
-  EXPECT_GT(unpack<wire::Span>(*span.value).shed_of(record().stream).slices, 0);
+  EXPECT_GT(planned_to_shed(kOnset + 50), 0);
   load_links(0);
 }
 
@@ -260,6 +264,28 @@ TEST_F(Overload, ThatLetsNothingInForAWhileDoesNotMakeTheJobSeemLight) {
     expect_every_event_told(window);
   }
   load_links(0);
+}
+
+// Its sources already lag when further workers make it heavy enough to shed.
+TEST_F(Overload, OfAJobThatGrowsInStepsIsNoBacklogOfAnOutage) {
+  restart_with_least_weight(20'000);
+  at(2 * kLaunched);
+  start_jobs(2 * kWorkers);
+  load_links(2);
+  at(kOnset + 15);
+  for (WorkerId worker = 0; worker < kWorkers; ++worker) processes[worker]->open(kWorkers + worker);
+  EXPECT_GT(planned_to_shed(kOnset + 29), 0);
+  load_links(0);
+}
+
+// The first windows wait out the grace, and are then sealed together.
+TEST_F(Overload, OfTwoJobsFromTheirStartLeavesNoSealedWindowWaitingForTenSeconds) {
+  at(kOnset + 0.5);
+  launch({"1", 4}, {0, 1, 2, 3}, 0, "neighbour");
+  launch({"1", 2}, {0, 1});
+  for (auto& [address, peer] : peers) loop_of(address).survey_time = seconds(0.9);
+  for (int window = kOnset; window < kOnset + 20; ++window)
+    EXPECT_LT(published_after(window) - sealed_after(window), 10) << window;
 }
 
 }  // namespace

@@ -1,6 +1,5 @@
 #include "assembler/shed_window.hpp"
 
-#include "analysis/open_bugs.hpp"
 #include "peer/lives_fixture.hpp"
 
 namespace holdup::peer {
@@ -54,7 +53,7 @@ TEST_F(CutSource, ShedsNothingAfterShortCutsAndLongerOnes) {
   }
   int shed = 0;
   for (int window = 20; window < 50; ++window) shed += report(window).shed;
-  EXPECT_OPEN_BUG(321, shed, testing::Eq(0));
+  EXPECT_EQ(shed, 0);
 }
 
 }  // namespace

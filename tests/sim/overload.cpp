@@ -19,7 +19,6 @@ void Overload::sustain() {
 
 void Overload::end() {
   survey_time_ = blob_time_ = 0;
-  cluster_.stage.fabric.flush_queues();
   apply();
 }
 

@@ -4,13 +4,15 @@
 // upkeep.hpp. With --elastic, jobs declare no workers, and most have a coordinator. With --placed and
 // --placed-upkeep, the cluster has zones, tolerates two failures or splits its jobs, and peers fail together. With
 // --fleet before all else, there are more jobs, and few are enough to make the cluster a fleet (cluster/keeping.hpp).
-// With --overload, any of those runs of faults happens while the cluster cannot keep up, and sheds.
+// With --overload, any of those runs of faults happens while the cluster cannot keep up, and sheds. With --stalled,
+// one job gets no reports until the faults end.
 //
 // A run injects faults, heals them, demands that the cluster recovers, ends the jobs, and then checks every report.
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <csignal>
+#include <ranges>
 
 #include "sim/early_reader.hpp"
 #include "sim/faults.hpp"
@@ -39,11 +41,12 @@ Machine::Settings settings_for(int pace, bool small_jobs_may_shed) {
 class Run {
  public:
   Run(std::uint64_t seed, bool narrated, bool crowded, bool elastic = false, bool laid_out = false,
-      bool overloaded = false)
+      bool overloaded = false, bool stalled = false)
       : stage_(seed, narrated),
         crowded_(crowded),
         elastic_(elastic),
         overloaded_(overloaded),
+        stalled_(stalled),
         layout_(laid_out ? Layout::draw(stage_.random) : Layout{}) {}
 
   // Returns a fingerprint of all that happened. Throws Violation.
@@ -61,6 +64,7 @@ class Run {
     if (prompt_) stage_.world.run_for(kWindowLength - stage_.world.now() % kWindowLength);
     const bool staggered = !prompt_ && !launches_only_ && stage_.random.one_in(lives_only_ ? 2 : 5);
     for (Job& job : cluster_.jobs) job.begin_run(staggered ? kStagger : 0);
+    if (stalled_) stall_last_job();
     for (std::int64_t ticks = overloaded_ ? stage_.random.between(40, 160) : 0; ticks > 0; --ticks) {
       overload_.sustain();
       tick();
@@ -72,6 +76,7 @@ class Run {
       tick();
     }
     if (overloaded_) overload_.end();
+    if (stalled_) stage_.ledger.holds_up = nullptr;
     faults_.heal();
     tick();
     const WindowId healed = window_at(stage_.world.now());
@@ -111,6 +116,25 @@ class Run {
 
   // Whether no more peers fail at once than the cluster tolerates.
   bool is_tolerable() const { return singly_ || peers_well(); }
+
+  // Its reports are never committed, so it keeps its room in the stores, which are small. The others must not notice.
+  void stall_last_job() {
+    stage_.tell("{} stalls", cluster_.jobs.back().name);
+    stage_.ledger.holds_up = [head = cluster::keys::head(cluster_.jobs.back().name)](const ledger::Transaction& each) {
+      return std::ranges::count(each.writes, head, &ledger::Write::key) > 0 ? 3600 * kSecond : 0;
+    };
+    const WindowId whole_from = window_at(stage_.world.now() + kStagger + kGrace);
+    const WindowId end = whole_from + stage_.random.between(20, 50);
+    while (stage_.world.now() < window_start(end) + kPromptWithin) tick();
+    for (const Job& job : cluster_.jobs | std::views::take(cluster_.jobs.size() - 1)) {
+      const Oracle::Reports& reports = oracle_.reports(job.name);
+      for (WindowId window = whole_from; window < end; ++window) {
+        require(reports.contains(window) && reports.at(window).complete &&
+                    reports.at(window).published_at <= window_start(window + 1) + kPromptWithin,
+                job.name, window, "promise 5: a stalled neighbour made a report late or partial");
+      }
+    }
+  }
 
   void make_elastic() {
     for (Job& job : cluster_.jobs) {
@@ -203,18 +227,18 @@ class Run {
   }
 
   Stage stage_;
-  const bool crowded_, elastic_, overloaded_;
+  const bool crowded_, elastic_, overloaded_, stalled_;
   const Layout layout_;
-  const bool singly_ = !crowded_ && !overloaded_ && stage_.random.one_in(layout_.is_plain() ? 5 : 3);
-  const bool launches_only_ = !singly_ && stage_.random.one_in(crowded_ ? 4 : 6);
-  const bool sources_only_ = !singly_ && !launches_only_ && stage_.random.one_in(crowded_ ? 4 : 6);
-  const bool lives_only_ = !singly_ && !overloaded_ && !peers_well() && stage_.random.one_in(5);
+  const bool singly_ = !stalled_ && !crowded_ && !overloaded_ && stage_.random.one_in(layout_.is_plain() ? 5 : 3);
+  const bool launches_only_ = !stalled_ && !singly_ && stage_.random.one_in(crowded_ ? 4 : 6);
+  const bool sources_only_ = !stalled_ && !singly_ && !launches_only_ && stage_.random.one_in(crowded_ ? 4 : 6);
+  const bool lives_only_ = !stalled_ && !singly_ && !overloaded_ && !peers_well() && stage_.random.one_in(5);
   const bool prompt_ = singly_ || (lives_only_ && stage_.random.one_in(crowded_ ? 2 : 5));
   // A few runs are long enough to close silent jobs, trim spans, and leave holes between them.
   const int pace_ =
       !crowded_ && stage_.random.one_in(lives_only_ ? 20 : 100) ? static_cast<int>(stage_.random.between(5, 40)) : 1;
-  Cluster cluster_{stage_, !crowded_ && !singly_ && !peers_well() && !lives_only_ && stage_.random.one_in(3),
-                   settings_for(pace_, overloaded_ || singly_ || launches_only_), layout_};
+  Cluster cluster_{stage_, !crowded_ && !singly_ && !peers_well() && !lives_only_ && (stalled_ || stage_.random.one_in(3)),
+                   settings_for(pace_, overloaded_ || is_tolerable() || lives_only_), layout_, stalled_ ? 2U : 1U};
   Oracle& oracle_ = cluster_.oracle;
   Faults faults_{cluster_, singly_, pace_};
   Overload overload_{cluster_};
@@ -234,6 +258,10 @@ std::uint64_t play_placed(std::uint64_t seed, bool narrated) {
 
 std::uint64_t play_overload(std::uint64_t seed, bool narrated) {
   return Run(seed, narrated, seed % 2 == 0, seed % 3 == 0, seed % 5 == 0, true).play();
+}
+
+std::uint64_t play_stalled(std::uint64_t seed, bool narrated) {
+  return Run(seed, narrated, false, false, seed % 3 == 0, false, true).play();
 }
 
 std::string crash_notice;
@@ -264,7 +292,7 @@ int main(int argc, char** argv) {
       {"--upkeep", holdup::sim::play_upkeep},  {"--chores", holdup::sim::play_chores},
       {"--lives", holdup::sim::play_lives},    {"--overload", holdup::sim::play_overload},
       {"--placed", holdup::sim::play_placed},  {"--placed-upkeep", holdup::sim::play_placed_upkeep},
-      {"--elastic", holdup::sim::play_elastic}};
+      {"--elastic", holdup::sim::play_elastic}, {"--stalled", holdup::sim::play_stalled}};
   holdup::sim::Stage::of_fleets = !arguments.empty() && arguments.front() == std::string_view("--fleet");
   if (holdup::sim::Stage::of_fleets) arguments = arguments.subspan(1);
   const auto kind = arguments.empty() ? kinds.end() : kinds.find(arguments.front());
@@ -272,7 +300,7 @@ int main(int argc, char** argv) {
   if (arguments.empty() || arguments.size() > 2) {
     fmt::print(
         stderr,
-        "usage: simulate [--fleet] [--upkeep|--chores|--lives|--elastic|--overload|--placed|--placed-upkeep] FIRST "
+        "usage: simulate [--fleet] [--upkeep|--chores|--lives|--elastic|--overload|--stalled|--placed|--placed-upkeep] FIRST "
         "COUNT, or a SEED "
         "in place of those two\n");
     return 2;

@@ -42,19 +42,6 @@ Nanos Fabric::draw_delay(const wire::Address& from, const wire::Address& to) {
   return total;
 }
 
-void Fabric::flush_queues() {
-  for (auto& [link, queue] : queues_) {
-    for (const std::shared_ptr<Call>& call : queue.calls) {
-      if (const auto caller = call->caller.lock()) (*caller)->post([this, call] { send(call); });
-    }
-    queue = {};
-  }
-}
-
-void Fabric::send(const std::shared_ptr<Call>& call) {
-  carry(call->from, call->to, [this, call] { deliver(call); });
-}
-
 void Fabric::carry(const wire::Address& from, const wire::Address& to, World::Callback arrive) {
   if (from == to) return world_.after(0, std::move(arrive));
   if (dark_.contains(from) || dark_.contains(to) || world_.random.one_in(loss_odds)) return;
@@ -112,15 +99,15 @@ void Network::call(const wire::Address& to, wire::Frame request, Nanos timeout, 
     if (fabric_.bars_reject) loop_.after(fabric_.delay, [call] { call->finish(wire::failure("connection refused")); });
     return;
   }
-  if (!fabric_.blob_time.contains(address_) || call->request.blobs.empty()) return fabric_.send(call);
-  Fabric::Queue& queue = fabric_.queues_[{address_, call->to}];
-  const Nanos wait = std::max<Nanos>(queue.free_at - fabric_.world_.now(), 0);
+  const auto send = [&fabric = fabric_, call] {
+    fabric.carry(call->from, call->to, [&fabric, call] { fabric.deliver(call); });
+  };
+  if (!fabric_.blob_time.contains(address_) || call->request.blobs.empty()) return send();
+  Nanos& free_at = fabric_.free_at_[{address_, call->to}];
+  const Nanos wait = std::max<Nanos>(free_at - fabric_.world_.now(), 0);
   if (wait >= timeout) return;  // its connection would have been dropped
-  queue.free_at = fabric_.world_.now() + wait + fabric_.blob_time.at(address_) * std::ssize(call->request.blobs);
-  queue.calls.push_back(call);
-  loop_.after(queue.free_at - fabric_.world_.now(), [&fabric = fabric_, &queue, call] {
-    if (std::erase(queue.calls, call) > 0) fabric.send(call);
-  });
+  free_at = fabric_.world_.now() + wait + fabric_.blob_time.at(address_) * std::ssize(call->request.blobs);
+  loop_.after(free_at - fabric_.world_.now(), send);
 }
 
 void Network::serve(Handler handler) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <map>
 #include <set>
 
@@ -29,8 +28,6 @@ class Fabric {
   void allow_calls(const wire::Address& from, const wire::Address& to) { bars_.erase(bars_.find({from, to})); }
   // A machine without power refuses nothing: calls to it time out.
   void set_dark(const wire::Address& machine, bool dark);
-  // The requests that are queued for `blob_time` are sent at once, in order, as by links that have become quick.
-  void flush_queues();
   Nanos draw_delay(const wire::Address& from, const wire::Address& to);
 
   Nanos delay = 200 * kMicrosecond;
@@ -48,12 +45,6 @@ class Fabric {
   struct Call;
   using Link = std::pair<wire::Address, wire::Address>;
 
-  struct Queue {
-    Nanos free_at = 0;
-    std::deque<std::shared_ptr<Call>> calls;
-  };
-
-  void send(const std::shared_ptr<Call>& call);
   void carry(const wire::Address& from, const wire::Address& to, World::Callback arrive);
   void deliver(const std::shared_ptr<Call>& call);
   void answer(const std::shared_ptr<Call>& call, wire::Frame reply);
@@ -62,7 +53,7 @@ class Fabric {
   std::map<wire::Address, Network*> listeners_;
   std::multiset<Link> cuts_, bars_;
   std::multimap<Link, std::pair<Nanos, World::Callback>> held_;  // since when
-  std::map<Link, Queue> queues_;
+  std::map<Link, Nanos> free_at_;
   std::set<wire::Address> dark_;
 };
 
