@@ -9,7 +9,7 @@
 | 624: a job that grew in steps shed late. | The lag with which it was first watched passed for an outage's backlog. | A job that grows heavy in a calm cluster gets no such allowance. | `Overload.OfAJobThatGrowsInStepsIsNoBacklogOfAnOutage`. Its story shed 11 s after the step, and over 15 s before; the assertion was written afterwards. |
 | 943: 5% of overloaded runs had a report over 10 s after its seal. | Each step of one job's shedding excused all the lateness of the others. And a window with none sealed behind it was never only counted. | A job sheds when a sealed window has waited 7 s with no outage to blame, and such a window is only counted. | `Overload.OfTwoJobsFromTheirStartLeavesNoSealedWindowWaitingForTenSeconds` |
 
-**Jobs did shed more than they needed to.** At 1.5 times the capacity, 67% could be analysed, and 47 to 52% was. One report of 0.9 s sent a job from five slices back to three, and so did a short queue that was about to drain. A queue of under 2 s now counts only if it grows, and costs a third of the slices. The third alone gave 46 to 54%.
+**Jobs did shed more than they needed to.** At 1.5 times the capacity, 67% could be analysed, and 47 to 52% was. One report of 0.9 s sent a job from five slices back to three, and so did a short queue that was about to drain. A queue of under 2 s now counts only if it grows, and costs a third of the slices. The two tests now analyse 53 and 56%. Giving up only a third, without the rest, gave 46 to 54%.
 
 **The simulation.** Runs in which only sources fail are now checked for needless shedding. `Overload::end` had been made gentler twice, and is again what it was in 2a8abeb7.
 

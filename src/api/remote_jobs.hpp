@@ -13,7 +13,8 @@ namespace holdup::api {
 // Thread-safe. However many callers there are, it asks about each group once a second at most.
 class RemoteJobs {
  public:
-  // By job. A group none of whose peers answered has none, and nor has a job of which they all have less than was listed.
+  // By job. A group none of whose peers answered has none, and nor has a job of which they all have less than was
+  // listed.
   using Entries = std::map<std::string, Json>;
 
   explicit RemoteJobs(std::optional<wire::Credentials> credentials) : credentials_(std::move(credentials)) {}

@@ -126,7 +126,8 @@ void Assembler::start_work(const std::string& name, const cluster::Job& job) {
   const Nanos unpublished_for = work.publish_stall.update(next == end ? 0 : next->first, now);
   work.claimed_at.erase(work.claimed_at.begin(), work.claimed_at.upper_bound(job.head));
   const Nanos due_for = std::max(due ? unsealed_for : 0, next != end ? unpublished_for : 0);
-  work.elsewhere = (due_for < kWindowLength / 2 || due_for > kHurryFor || turns_.is_advancing(next == end ? Step::seal : Step::publish, work.stream)) &&
+  work.elsewhere = (due_for < kWindowLength / 2 || due_for > kHurryFor ||
+                    turns_.is_advancing(next == end ? Step::seal : Step::publish, work.stream)) &&
                    turns_.is_for_another(work.stream, job.record->next) &&
                    (next == end || turns_.is_for_another(work.stream, next->first));
   if (!work.elsewhere && ((due && !work.sealing) || next != end)) waiting_.insert(waiting_.end(), name);
@@ -145,7 +146,8 @@ void Assembler::start_work(const std::string& name, const cluster::Job& job) {
     const Nanos lead = head_start(std::max<std::size_t>(next->second->spec.workers, next->second->keys.size()));
     const Nanos waited = i == 0 ? std::max<Nanos>(stalled_for - lead, 0) : 0;
     if (work.publishing.contains(next->first) || (waited == 0 && (claimed || unclaimed_for < lead))) continue;
-    if (turns_.is_mine(Step::publish, work.stream, next->first, waited)) scope_.spawn(publish(work, name, next->second));
+    if (turns_.is_mine(Step::publish, work.stream, next->first, waited))
+      scope_.spawn(publish(work, name, next->second));
   }
 }
 

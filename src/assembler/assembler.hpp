@@ -35,7 +35,7 @@ class Assembler {
     Stall seal_stall, publish_stall;
     std::map<WindowId, Nanos> claimed_at;  // when another peer was last seen at work on each report
     StreamId stream = 0;
-    WindowId head = 0;  // as of the job's last change
+    WindowId head = 0;       // as of the job's last change
     bool elsewhere = false;  // another peer is to do all of it, and it has not stalled, so a look each second will do
 
     bool is_idle() const { return !sealing && publishing.empty(); }

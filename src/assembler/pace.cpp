@@ -128,7 +128,8 @@ wire::Shed Pace::next(wire::Shed shed, WindowId window, bool may_pay) const {
   const bool worsens = (lost_ >= most_lost && (begun || lasting_)) || (queued && queue_harms);
   // Steps below the usual are mostly for the backlog, and say little of what fits.
   const int too_few = !begun ? kLikelyTooFew : kept > kUsualKept ? shed.slices : shed.too_few;
-  if (((may_pay && worsens) || (overdue_ && shed.slices == 0)) && fewer < kept && window - shed.raised >= kStepShowsAfter)
+  if (((may_pay && worsens) || (overdue_ && shed.slices == 0)) && fewer < kept &&
+      window - shed.raised >= kStepShowsAfter)
     return {kSlicesPerWindow - fewer, too_few, window, window};
   if (!begun || shed.slices == 0) return begun && window - shed.eased < kWaryWindows ? shed : wire::Shed{};
 

@@ -111,7 +111,8 @@ void Shedder::note_upsets(Nanos elapsed) {
   for (const auto& [peer, record] : context_.ledger().peers) {
     if (const auto& health = context_.roll.health(peer)) boots.insert(health->boot);
   }
-  if (std::exchange(live_boots_, boots) != boots && !(watches_.empty() && light_.empty()) && peers_changed_at_ < now - kBetweenUpsets)
+  if (std::exchange(live_boots_, boots) != boots && !(watches_.empty() && light_.empty()) &&
+      peers_changed_at_ < now - kBetweenUpsets)
     upset_at_ = peers_changed_at_ = now;
   if (elapsed > kOwnPause || !context_.mirror.fresh()) upset_at_ = now;
   for (const auto& [stream, watch] : watches_) {
@@ -129,7 +130,7 @@ void Shedder::read_pace(const cluster::Job& job, Watch& watch, Nanos cluster_tim
                         .strain = cluster::strain_of(context_.ledger(), context_.roll, job.record->stream),
                         .shed = cluster::shed_of(context_.ledger(), job.record->stream),
                         .upset = upset_at_ > now - kUpsetFor,
- .relieved = relieved_at_ > now - kUpsetFor};
+                        .relieved = relieved_at_ > now - kUpsetFor};
   std::map<WindowId, Nanos>& waiting = watch.sealed_at;
   if (waiting.contains(job.head)) reading.reported_after = now - waiting.at(job.head);
   if (watch.sealed != 0 && job.head > watch.sealed) reading.reported_after = 0;

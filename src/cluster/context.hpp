@@ -56,7 +56,8 @@ struct Context {
   Hearing hearing;
   std::uint64_t least_shed_weight = kLeastShedWeight;
   std::set<StreamId> overloading;  // the large jobs that are falling behind, or have lately shed
-  std::map<StreamId, WindowId> overdue_through;  // of large jobs, the last window that has waited too long since its seal
+  std::map<StreamId, WindowId>
+      overdue_through;  // of large jobs, the last window that has waited too long since its seal
   // This peer has reports that it cannot read and that no other has given it, so they may be the last copies.
   bool hides_reports = false;
   DeliveryTimes delivery_times;

@@ -1,9 +1,9 @@
 #include "ledger/etcd_client.hpp"
 
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 #include <httplib.h>
 #include <simdjson.h>
+#include <spdlog/spdlog.h>
 
 #include "base/hash.hpp"
 #include "ledger/change_log.hpp"

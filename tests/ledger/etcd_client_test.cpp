@@ -162,7 +162,8 @@ TEST_F(RealEtcd, AScanThatCompactionsOvertakeReadsOnlyWhatItStillLacks) {
   const Revision revision = client.scan([&](Write write) {
     overlay(contents, {std::move(write)});
     if (++taken % 80 != 0 || taken > 240) return;
-    last = client.commit({{}, {{std::to_string(100 + taken / 80), std::nullopt}, {"110", std::to_string(taken)}}}).value();
+    last =
+        client.commit({{}, {{std::to_string(100 + taken / 80), std::nullopt}, {"110", std::to_string(taken)}}}).value();
     compact(last);
   });
   EXPECT_GE(revision, last);

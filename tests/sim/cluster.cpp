@@ -22,7 +22,8 @@ Layout Layout::draw(Random& random) {
   return layout;
 }
 
-Cluster::Cluster(Stage& stage, bool scarce, const Machine::Settings& usual, const Layout& layout, std::size_t least_jobs)
+Cluster::Cluster(Stage& stage, bool scarce, const Machine::Settings& usual, const Layout& layout,
+                 std::size_t least_jobs)
     : stage(stage), settings(usual), layout(layout) {
   Random& random = stage.random;
   const std::int64_t least = layout.tolerate == 1 ? 4 : 5;
@@ -30,7 +31,10 @@ Cluster::Cluster(Stage& stage, bool scarce, const Machine::Settings& usual, cons
                                  ? 3
                                  : random.between(least, 6);
   if (!layout.is_plain()) stage.tell("{} zones, to tolerate {}", layout.zones, layout.tolerate);
-  const std::size_t job_count = std::max<std::size_t>(Stage::of_fleets ? random.between(1, 6) : random.one_in(4) ? 2 : 1, least_jobs);
+  const std::size_t job_count = std::max<std::size_t>(Stage::of_fleets   ? random.between(1, 6)
+                                                      : random.one_in(4) ? 2
+                                                                         : 1,
+                                                      least_jobs);
   if (Stage::of_fleets) settings.fleet_above = random.below(job_count);
   const std::size_t processes = random.between(1, job_count == 1 ? 3 : 2);
   if (scarce) settings.segment_bytes = kScarceBytesPerSource * job_count * processes;

@@ -20,7 +20,8 @@ struct Layout {
 // The peers and jobs of one run, in a shape drawn from its seed.
 struct Cluster {
   // With `scarce`, the peers' disks hold little more than the analysis needs, and a job's buffers may be small.
-  Cluster(Stage& stage, bool scarce, const Machine::Settings& usual = {}, const Layout& layout = {}, std::size_t least_jobs = 1);
+  Cluster(Stage& stage, bool scarce, const Machine::Settings& usual = {}, const Layout& layout = {},
+          std::size_t least_jobs = 1);
 
   Job& add_job(std::size_t processes);
   Machine& add_machine();

@@ -237,7 +237,8 @@ class Run {
   // A few runs are long enough to close silent jobs, trim spans, and leave holes between them.
   const int pace_ =
       !crowded_ && stage_.random.one_in(lives_only_ ? 20 : 100) ? static_cast<int>(stage_.random.between(5, 40)) : 1;
-  Cluster cluster_{stage_, !crowded_ && !singly_ && !peers_well() && !lives_only_ && (stalled_ || stage_.random.one_in(3)),
+  Cluster cluster_{stage_,
+                   !crowded_ && !singly_ && !peers_well() && !lives_only_ && (stalled_ || stage_.random.one_in(3)),
                    settings_for(pace_, overloaded_ || is_tolerable() || lives_only_), layout_, stalled_ ? 2U : 1U};
   Oracle& oracle_ = cluster_.oracle;
   Faults faults_{cluster_, singly_, pace_};
@@ -289,20 +290,20 @@ bool passes(decltype(play_faults)& play, std::uint64_t seed, bool narrated, bool
 int main(int argc, char** argv) {
   std::span<char*> arguments(argv + 1, argv + argc);
   const std::map<std::string_view, decltype(&holdup::sim::play_faults)> kinds{
-      {"--upkeep", holdup::sim::play_upkeep},  {"--chores", holdup::sim::play_chores},
-      {"--lives", holdup::sim::play_lives},    {"--overload", holdup::sim::play_overload},
-      {"--placed", holdup::sim::play_placed},  {"--placed-upkeep", holdup::sim::play_placed_upkeep},
+      {"--upkeep", holdup::sim::play_upkeep},   {"--chores", holdup::sim::play_chores},
+      {"--lives", holdup::sim::play_lives},     {"--overload", holdup::sim::play_overload},
+      {"--placed", holdup::sim::play_placed},   {"--placed-upkeep", holdup::sim::play_placed_upkeep},
       {"--elastic", holdup::sim::play_elastic}, {"--stalled", holdup::sim::play_stalled}};
   holdup::sim::Stage::of_fleets = !arguments.empty() && arguments.front() == std::string_view("--fleet");
   if (holdup::sim::Stage::of_fleets) arguments = arguments.subspan(1);
   const auto kind = arguments.empty() ? kinds.end() : kinds.find(arguments.front());
   if (kind != kinds.end()) arguments = arguments.subspan(1);
   if (arguments.empty() || arguments.size() > 2) {
-    fmt::print(
-        stderr,
-        "usage: simulate [--fleet] [--upkeep|--chores|--lives|--elastic|--overload|--stalled|--placed|--placed-upkeep] FIRST "
-        "COUNT, or a SEED "
-        "in place of those two\n");
+    fmt::print(stderr,
+               "usage: simulate [--fleet] "
+               "[--upkeep|--chores|--lives|--elastic|--overload|--stalled|--placed|--placed-upkeep] FIRST "
+               "COUNT, or a SEED "
+               "in place of those two\n");
     return 2;
   }
   const bool narrated = arguments.size() == 1;
