@@ -26,8 +26,16 @@ The displaced pins get their room back when all peers are there, and third copie
 
 **Cost.** Some old pins have one copy during an absence, and a drain beside a dead peer can end so. `/api/v1/pins` has one more field.
 
-**What is left.** After the return, shelves may be packed a little differently, and a pin or two at the very end of the ranking can then make way for a second copy. That happened in 23 of 2,000 random absences with pins of unequal sizes, 18 of them beside a drained peer.
+**What was left.** After the return, shelves may be packed a little differently, and a pin or two at the very end of the ranking can then make way for a second copy. That happened in 23 of 2,000 random absences with pins of unequal sizes, 18 of them beside a drained peer.
 Counting all quotas' free room together did not help, and made pins chase each other. Without giving room back, it happened in 124.
 Where no shelf has a spare copy, as with quotas of two pins, the one newest pin still evicts. `test_the_latest_pins_outlive_every_disk` failed without that.
 
-**Tests.** `PinCopies.ASpareCopyMakesWayWhileAPeerIsAway`, `AnAbsenceCostsNoPin`, `NoPinGoesWhileAPeerIsAwayBesideADrainedOne`, and `AgedOut.AThirdCopyMakesWayBeforeAnyPinsLast`. `ShelvesThatAreRepackedAfterAnAbsenceKeepTheirLastPins` is the expected failure.
+**Tests.** `PinCopies.ASpareCopyMakesWayWhileAPeerIsAway`, `AnAbsenceCostsNoPin`, `NoPinGoesWhileAPeerIsAwayBesideADrainedOne`, and `AgedOut.AThirdCopyMakesWayBeforeAnyPinsLast`.
+
+## The last of it: shelves were packed anew
+
+Copies that were made during an absence stayed where they were, and so moved the free room about. A peer now lists what it has borrowed as well as what it has lent.
+If the shelves without those changes need no copy, the changes are all undone. Otherwise, as after a lost disk or beside new pins, the plan is made as before.
+
+Before the fix, 109 of 6,000 random absences cost a pin. `ShelvesThatAreRepackedAfterAnAbsenceKeepTheirLastPins` now demands that none of 1,000 does.
+Both lists are in memory, so a lender that restarts during the absence packs anew. `/api/v1/pins` has one more field.

@@ -22,3 +22,4 @@ Waiting for all peers after every recovery was rejected, as a power cut beside o
 
 **823.** A bundle has no holes, so an export begins after the last window whose events the backups lack. It said that all before that had aged out. It now compares its beginning with the job's floor, and says that earlier events can be exported apart.
 `test_an_export_tells_a_hole_from_events_that_have_aged_out` shows both messages.
+A tester (a model) found that it still said so when a pin near the job's start stood in (1014). The range that was asked for is now compared with the floor in that case.

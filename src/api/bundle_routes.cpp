@@ -12,6 +12,7 @@
 #include "api/remote_pins.hpp"
 #include "api/routes.hpp"
 #include "api/words.hpp"
+#include "peer/hazards.hpp"
 
 namespace holdup::api {
 namespace {
@@ -35,7 +36,7 @@ std::vector<Pinned> pinned_on(const Call& call, const std::string& address) {
   return found;
 }
 
-// Oldest first, and of two copies this peer's.
+// Oldest first. Of two copies it is one on a disk that works, and if possible this peer's.
 std::vector<Pinned> pinned(const Call& call) {
   std::vector<std::future<std::vector<Pinned>>> answers;
   for (const peer::PeerState& peer : call.status.peers) {
@@ -45,7 +46,10 @@ std::vector<Pinned> pinned(const Call& call) {
   std::vector<Pinned> all;
   for (const PinStore::Bundle& pin : call.services.pins.list(call.job)) all.push_back({pin, call.status.self});
   for (auto& answer : answers) std::ranges::move(answer.get(), std::back_inserter(all));
-  std::ranges::stable_sort(all, {}, [](const Pinned& pin) { return std::pair(pin.windows.from, pin.windows.to); });
+  const std::vector<std::string> failed = peer::addresses_of(call.status, &peer::PeerState::disk_failed);
+  std::ranges::stable_sort(all, {}, [&](const Pinned& pin) {
+    return std::tuple(pin.windows.from, pin.windows.to, std::ranges::count(failed, pin.peer));
+  });
   all.erase(std::ranges::unique(all, {}, &Pinned::windows).begin(), all.end());
   return all;
 }
@@ -59,7 +63,13 @@ Response bundle_response(const std::string& job, Windows windows, Response::Stre
 }
 
 Response serve_own_pin(const Call& call, const PinId& id) {
-  const std::shared_ptr<store::File> file = call.services.pins.open(id);
+  std::shared_ptr<store::File> file;
+  try {
+    file = call.services.pins.open(id);
+  } catch (const Error&) {
+    call.services.pins.set_aside(id);
+    throw;
+  }
   if (!file) throw Refusal(Code::not_found, "this peer has no such pinned bundle");
   return bundle_response(
       call.job, id.windows(),
@@ -220,6 +230,7 @@ Response get_own_pins(const Call& call) {
                         {"pins", to_json(stock.shelf.pins())},
                         {"leaving", to_json(stock.leaving)},
                         {"lent", to_json(stock.lent)},
+                        {"borrowed", to_json(stock.borrowed)},
                         {"gone", to_json(stock.gone)}});
 }
 

@@ -169,6 +169,28 @@ class PinPlanner {
   std::vector<PinCopy> plan_;
 };
 
+// Puts the shelf back as it was before an absence, and adds the steps. Returns whether that loses no pin, and fits.
+bool undo_absence(PeerShelf& peer, const std::vector<PeerShelf>& peers, std::vector<PinCopy>& steps) {
+  const auto steady_holder = [&](const PinId& id) {
+    return std::ranges::find_if(
+        peers, [&](const PeerShelf& other) { return other.shelf.pins().contains(id) && !other.borrowed.contains(id); });
+  };
+  std::vector<PinId> returned;
+  for (const auto& [id, bytes] : peer.borrowed) {
+    if (steady_holder(id) == peers.end()) return false;
+    returned.push_back(id);
+    peer.shelf.remove(id);
+  }
+  if (!returned.empty()) steps.push_back({.target = peer.peer, .displaces = std::move(returned)});
+  for (const auto& [id, bytes] : peer.lent) {
+    const auto source = steady_holder(id);
+    if (source == peers.end() || !peer.staying || peer.disk_full || !peer.shelf.has_room_for(bytes)) return false;
+    steps.push_back({{id, bytes}, source->peer, peer.peer});
+    peer.shelf.put({id, bytes});
+  }
+  return true;
+}
+
 }  // namespace
 
 bool PinCopy::suits(PinShelf shelf) const {
@@ -178,6 +200,12 @@ bool PinCopy::suits(PinShelf shelf) const {
 
 std::vector<PinCopy> plan_pin_copies(std::vector<PeerShelf> peers, const cluster::Redundancy& redundancy,
                                      const std::vector<std::string>& absent) {
+  std::vector<PeerShelf> before = peers;
+  std::vector<PinCopy> steps;
+  const auto undo = [&](PeerShelf& peer) { return undo_absence(peer, peers, steps); };
+  if (absent.empty() && std::ranges::all_of(before, undo) && !steps.empty() &&
+      PinPlanner(std::move(before), redundancy, absent).plan().empty())
+    return steps;
   return PinPlanner(std::move(peers), redundancy, absent).plan();
 }
 

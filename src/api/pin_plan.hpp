@@ -9,6 +9,9 @@
 //     keep a reboot cheap, only the latest pins borrow room, and those that are only on a draining peer.
 //
 // Quotas of a few pins may have no spare copy. The newest pin and a draining peer's then go on as in 2.
+//
+// Shelves that are packed in another way may hold fewer pins. So if an absence has changed nothing else, all that was
+// done during it is undone.
 #pragma once
 
 #include "api/pin_shelf.hpp"
@@ -18,7 +21,7 @@ namespace holdup::api {
 
 struct PinCopy {
   Pin pin;
-  std::string source, target;
+  std::string source, target;    // with no source nothing is copied, and only `displaces` counts
   std::vector<PinId> displaces;  // the target's copies that make way, of pins that other peers have
   bool borrows = false;          // they are to get their room back
   bool evicts = false;           // the target's quota pushes out pins instead

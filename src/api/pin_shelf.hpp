@@ -64,6 +64,7 @@ struct PeerShelf {
   PinSizes lent;        // they have lent their room to an absent peer's pins, and are to have it back
   PinSizes gone;        // the latest that it has deleted, with no bytes
   bool disk_full = false;
+  PinSizes borrowed;  // the pins on its shelf that it took while a peer was absent
 
   bool can_give(const PinId& id) const { return shelf.pins().contains(id) || leaving.contains(id); }
 };

@@ -106,7 +106,7 @@ void PinStore::let_go(std::span<const PinId> ids, bool lent) {
   const std::scoped_lock lock(mutex_);
   for (const PinId& id : ids) {
     take_off_shelf(id);
-    if (lent && leaving_.contains(id)) lent_[id] = leaving_.at(id);
+    if (lent && leaving_.contains(id) && !borrowed_.contains(id)) lent_[id] = leaving_.at(id);
   }
 }
 
@@ -118,9 +118,15 @@ void PinStore::keep(std::span<const PinId> ids) {
   }
 }
 
+void PinStore::borrow(const Pin& pin) {
+  const std::scoped_lock lock(mutex_);
+  if (!lent_.contains(pin.id)) borrowed_[pin.id] = pin.bytes;
+}
+
 void PinStore::forget_lent() {
   const std::scoped_lock lock(mutex_);
   lent_.clear();
+  borrowed_.clear();
 }
 
 void PinStore::take_off_shelf(const PinId& id) {
@@ -138,6 +144,7 @@ void PinStore::erase(PinId id) {
     forgotten =
         gone_.extract(std::ranges::min_element(gone_, {}, [](const auto& pin) { return pin.first.from; })).key();
   gone_[id] = 0;
+  borrowed_.erase(id);
   lock.unlock();
   disk_->remove(sound ? id.file_name() : aside_name(id));
   if (forgotten) disk_->remove(gone_name(*forgotten));
@@ -200,7 +207,9 @@ PinShelf PinStore::shelf() const {
 
 PeerShelf PinStore::stock() const {
   const std::scoped_lock lock(mutex_);
-  return {.shelf = shelf_, .leaving = leaving_, .lent = lent_, .gone = gone_};
+  PeerShelf stock{.shelf = shelf_, .leaving = leaving_, .lent = lent_, .gone = gone_, .borrowed = borrowed_};
+  std::erase_if(stock.borrowed, [&](const auto& pin) { return !shelf_.pins().contains(pin.first); });
+  return stock;
 }
 
 std::vector<PinId> PinStore::leaving() const {

@@ -51,6 +51,8 @@ class PinStore {
   // until they are added again, or `forget_lent` is called.
   void let_go(std::span<const PinId> ids, bool lent);
   void keep(std::span<const PinId> ids);
+  // Lists a pin that is about to be added as borrowed, unless it was lent, until it leaves or `forget_lent` is called.
+  void borrow(const Pin& pin);
   void forget_lent();
   std::vector<Bundle> list(const std::string& job) const;  // oldest first
   // Null if there is no such bundle. The file stays readable if it is erased.
@@ -77,7 +79,7 @@ class PinStore {
   const std::uint64_t budget_bytes_;
   mutable std::mutex mutex_;
   PinShelf shelf_;
-  PinSizes aside_, leaving_, lent_, gone_;
+  PinSizes aside_, leaving_, lent_, borrowed_, gone_;
   std::set<PinId> leaving_aside_;
   std::uint64_t damaged_ = 0;
 };

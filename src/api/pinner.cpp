@@ -50,6 +50,9 @@ bool disturbed(const peer::Status& status) {
   return !status.ready || !std::ranges::all_of(status.peers, &peer::PeerState::live);
 }
 
+// A peer whose disk has failed still lists its pins, from memory.
+bool has_shelf(const peer::PeerState& peer) { return peer.live && !peer.disk_failed; }
+
 bool may_keep(const peer::PeerState& peer) { return peer.live && peer.ready && !peer.draining; }
 
 }  // namespace
@@ -103,7 +106,7 @@ void Pinner::run(const std::stop_token& stop) {
     }
 
     status = backend_.status();
-    const bool all_there = std::ranges::all_of(status.peers, &peer::PeerState::live);
+    const bool all_there = std::ranges::all_of(status.peers, has_shelf);
     if (all_there) all_there_at = Clock::now();
     if (std::exchange(lineup, status.lineup) != status.lineup) list_at = Clock::now();
     const bool trouble_elsewhere = std::ranges::any_of(status.peers, [&](const peer::PeerState& peer) {
@@ -312,9 +315,10 @@ std::string Pinner::list_shelves(const peer::Status& status, const std::stop_tok
   shelves_.front().peer = status.self;
   for (const peer::PeerState& peer : status.peers) {
     if (peer.address == status.self) {
+      if (peer.disk_failed) shelves_.front() = {status.self, PinShelf(0)};
       shelves_.front().staying = !peer.draining;
       shelves_.front().disk_full = peer.disk_full;
-    } else if (peer.live && !stop.stop_requested()) {
+    } else if (has_shelf(peer) && !stop.stop_requested()) {
       try {
         PeerShelf& listed = shelves_.emplace_back(list_shelf({peer.address, credentials_}));
         listed.peer = peer.address;
@@ -337,7 +341,7 @@ bool Pinner::copy_missing(const peer::Status& status, Copying copying, const std
   bool doubled = plan.empty();
   // The room on a full disk may come back too.
   const std::vector<std::string> absent = peer::addresses_of(
-      status, [](const peer::PeerState& peer) { return !peer.live || (peer.disk_full && !peer.draining); });
+      status, [](const peer::PeerState& peer) { return !has_shelf(peer) || (peer.disk_full && !peer.draining); });
   if (absent.empty()) {
     if (doubled && all_listed) store_.forget_lent();
   } else {
@@ -350,10 +354,12 @@ bool Pinner::copy_missing(const peer::Status& status, Copying copying, const std
   const Clock::time_point deadline = Clock::now() + kCopyTurn;
   for (const PinCopy& copy : plan) {
     // Its other keeper may still be writing it, and a third copy would evict a pin for nothing.
-    if (copying == Copying::all_but_the_latest && std::abs(report_age(copy.pin.id.to, status.time)) < kKeepersTake)
+    if (copying == Copying::all_but_the_latest && !copy.source.empty() &&
+        std::abs(report_age(copy.pin.id.to, status.time)) < kKeepersTake)
       continue;
     if (copying == Copying::nothing || copy.target != status.self || Clock::now() > deadline) continue;
-    if (!make_way(copy, stop)) continue;
+    if (!make_way(copy, stop) || copy.source.empty()) continue;
+    if (copy.borrows) store_.borrow(copy.pin);
     if (std::string reason = make_copy(copy, stop); !reason.empty()) failure = std::move(reason);
   }
   for (const PinId& id : store_.aside()) {
@@ -376,7 +382,8 @@ bool Pinner::make_way(const PinCopy& copy, const std::stop_token& stop) {
   // Of two peers that let go and then look, at least one sees that the other has.
   list_shelves(backend_.status(), stop);
   const bool is_safe = std::ranges::all_of(copy.displaces, [&](const PinId& id) {
-    return keepers_of(id, shelves_).size() >= std::max<std::size_t>(keepers_of(id, expected).size(), 1);
+    return keepers_of(id, shelves_).size() >= keepers_of(id, expected).size() &&
+           std::ranges::any_of(shelves_, [&](const PeerShelf& each) { return each.shelf.covers(id); });
   });
   if (!is_safe) store_.keep(copy.displaces);
   shelves_.front().shelf = store_.shelf();

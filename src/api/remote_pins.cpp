@@ -41,7 +41,8 @@ PeerShelf list_shelf(const Client& peer) {
   PeerShelf stock{.shelf = PinShelf(answer.at("budget_bytes").get<std::uint64_t>()),
                   .leaving = listed("leaving"),
                   .lent = listed("lent"),
-                  .gone = listed("gone")};
+                  .gone = listed("gone"),
+                  .borrowed = listed("borrowed")};
   for (const auto& [id, bytes] : listed("pins")) stock.shelf.put({id, bytes});
   return stock;
 }

@@ -36,12 +36,14 @@ struct Options {
 traces::Input read_back(const traces::ScratchFile& file) { return {file.duplicate(), "the exported bundle"}; }
 
 // A bundle has no holes, so it begins after the last. Without one it begins a horizon and a margin above the floor.
-bool begins_after_a_hole(Cluster& cluster, const Json& job, WindowId served) {
+// A pin may begin anywhere, and stands in for events above the floor only if those have a hole.
+bool begins_after_a_hole(Cluster& cluster, const Json& job, api::Windows wanted, api::Windows served) {
   constexpr WindowId kNearWindows = analysis::kHorizonWindows + 5;
   for (const Json& state : cluster.status().value("jobs", Json::array())) {
     if (state.at("job") != job.at("job")) continue;
     const WindowId floor = state.at("floor").is_null() ? 0 : state.at("floor").get<WindowId>();
-    return served > std::max<WindowId>(floor, job.at("first")) + kNearWindows;
+    if (served.to < wanted.to && wanted.from > floor + kNearWindows) return true;
+    return served.from > std::max<WindowId>(floor, job.at("first")) + kNearWindows;
   }
   return false;
 }
@@ -52,7 +54,7 @@ std::string left_out(Cluster& cluster, api::Windows asked, const Json& job, api:
   const api::Windows wanted{std::max<WindowId>(asked.from, job.at("first")),
                             std::min<WindowId>(asked.to, job.at("last"))};
   std::string lines;
-  if (wanted.from < served.from && begins_after_a_hole(cluster, job, served.from)) {
+  if (wanted.from < served.from && begins_after_a_hole(cluster, job, wanted, served)) {
     lines += fmt::format(
         "holdup: the events {} are not in it, as some of them are missing; export a shorter range for the earlier "
         "ones\n",

@@ -72,13 +72,14 @@ struct Health {
   bool hung_disk = false;     // a write has not ended for seconds
   Nanos turn_length = 0;      // how long it takes to publish a window of its own groups; 0 if it has had none lately
   bool reconciled = false;    // it has no report that the ledger could still be carried forward to
+  bool cannot_mend = false;   // it can neither read some reports nor write them anew, though its disk has room
 
   // If not, its copies do not count. It still lists them, from memory.
-  bool disk_works() const { return accepting && !hung_disk; }
+  bool disk_works() const { return accepting && !cannot_mend && !hung_disk; }
   MSGPACK_DEFINE(boot, following, accepting, current, ready, drained_onto, archived, damaged, slow_disk, repaired,
                  stalled, most_stalled, decoding_wait, why_not_ready, drain_awaits, disk_full, regained, shed_spares,
                  compared, pin_trouble, no_room_for, room_bytes, live_bytes, short_of_room, strains, votes, cut_off,
-                 refiled, hung_disk, turn_length, reconciled)
+                 refiled, hung_disk, turn_length, reconciled, cannot_mend)
 };
 
 // One window's analysis.

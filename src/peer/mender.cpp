@@ -74,6 +74,8 @@ wire::Task<> Mender::keep_mending() {
     const std::vector<Damage> all = store_.damage();
     const auto is_elsewhere = [&](const Damage& damage) { return elsewhere_.contains({damage.job, damage.first}); };
     context_.hides_reports = !std::ranges::all_of(all, is_elsewhere);
+    cluster::Health& health = context_.roll.own_health();
+    health.cannot_mend = !health.disk_full && std::ranges::any_of(all, is_elsewhere);
     for (const Damage& damage : all) {
       if (damage.abandoned && !retrying) continue;
       const Outcome outcome = co_await mend(damage);
@@ -81,7 +83,9 @@ wire::Task<> Mender::keep_mending() {
       if (outcome == Outcome::only_elsewhere) elsewhere_.emplace(damage.job, damage.first);
       if (outcome == Outcome::mended && damage.abandoned) ++context_.roll.own_health().refiled;
       const Nanos patience = outcome == Outcome::nobody_has_them ? kSetAsideAfter : kAbandonAfter;
-      if (outcome == Outcome::mended || damage.abandoned || now < sound_at + patience) continue;
+      if (outcome == Outcome::mended || outcome == Outcome::only_elsewhere || damage.abandoned ||
+          now < sound_at + patience)
+        continue;
       spdlog::error("job {:?}: no peer can read its reports from window {} to {}", damage.job, damage.first,
                     damage.last);
       const auto abandon = [&store = store_, damage] {
@@ -130,11 +134,19 @@ wire::Task<Mender::Outcome> Mender::mend(Damage damage) {
     outcome = Outcome::failed;
     if (!reports) continue;
     const auto restore = [&store = store_, all = std::make_shared<std::vector<store::Published>>(std::move(*reports))] {
-      store.restore(*all);
-      return true;
+      try {
+        store.restore(*all);
+        return Outcome::mended;
+      } catch (const store::ReportStore::Misfit&) {
+        return Outcome::failed;
+      } catch (const Error& error) {
+        spdlog::debug("cannot mend reports: {}", error.what());
+        return Outcome::only_elsewhere;
+      }
     };
-    const bool restored = co_await on_disk(context_.loop, restore);
-    if (restored) co_return Outcome::mended;
+    const Outcome restored = co_await wire::offload(context_.loop, wire::Lane::disk, restore);
+    if (restored == Outcome::mended) co_return restored;
+    if (restored == Outcome::failed) continue;
     const cluster::LedgerState& ledger = context_.ledger();
     is_elsewhere |=
         ledger.peers.contains(peer) && ledger.peers.at(peer)->is_to_stay() && ledger.keeping->serves(peer, damage.job);

@@ -106,7 +106,7 @@ struct Node::Impl {
     }
     if (const std::string state = member_trouble(); !state.empty()) return "its ledger member does not vote: " + state;
     if (context.open_window() == 0) return "it cannot reach enough peers to know the time";
-    if (!context.roll.own_health().accepting) return "its disk has failed";
+    if (!context.roll.own_health().accepting || context.roll.own_health().cannot_mend) return "its disk has failed";
     if (archive.stuck_on_disk() || committer.is_hung()) return "its disk does not answer";
     if (!context.roll.own_health().current || reports.mending()) return "it is catching up on reports";
     if (context.ledger().spans_end() < context.open_window()) return "too few peers can take segments";
@@ -143,7 +143,8 @@ struct Node::Impl {
         .pin_trouble = health.pin_trouble,
         .silent_for = context.roll.silent_for(peer),
         .zone = record.zone,
-        .votes = health.votes};
+        .votes = health.votes,
+        .disk_failed = reported && !health.disk_works()};
   }
 
   JobState describe(const std::string& name, const cluster::Job& job) const {

@@ -23,10 +23,11 @@ struct PeerState {
   bool ledger_member = false;
   Nanos clock_offset = 0;  // its clock minus cluster time
   std::string why_not_ready, drain_awaits;
-  std::string pin_trouble;  // why some of the pins that it knows of may lack a second copy
-  Nanos silent_for = 0;     // if it is not live
-  std::string zone;         // empty if it was given none
-  bool votes = false;       // in the ledger, by its own word
+  std::string pin_trouble;   // why some of the pins that it knows of may lack a second copy
+  Nanos silent_for = 0;      // if it is not live
+  std::string zone;          // empty if it was given none
+  bool votes = false;        // in the ledger, by its own word
+  bool disk_failed = false;  // or it hangs
 };
 
 // A peer that has been silent for less may be restarting, or merely out of one peer's reach.

@@ -110,11 +110,23 @@ bool Repair::lost_seats() const {
 }
 
 bool Repair::reports_compared(const Disks& among) const {
-  const cluster::Keeping& keeping = *context_.ledger().keeping;
-  const auto is_to_be_relieved = [&](const auto& peer) {
-    return peer.second->duty != cluster::Duty::active && keeping.names(peer.first);
+  const cluster::Redundancy redundancy(context_.ledger());
+  const std::set<wire::Address> counted = peers_of(among);
+  const auto is_to_be_relieved = [&](const wire::Address& peer) {
+    return context_.ledger().peers.at(peer)->duty != cluster::Duty::active;
   };
-  if (keeping.is_moving() || std::ranges::any_of(context_.ledger().peers, is_to_be_relieved)) return false;
+  // A move cannot end while it waits for a live peer that is left out. It is then enough that the rest serve.
+  const auto has_moved = [&](const cluster::Keeping::Group& group) {
+    if (std::ranges::any_of(group.wanted, is_to_be_relieved)) return false;
+    if (group.serving == group.wanted) return true;
+    std::vector<wire::Address> rest = group.wanted;
+    const auto is_left_out = [&](const wire::Address& peer) {
+      return context_.roll.health(peer) && !counted.contains(peer);
+    };
+    return std::erase_if(rest, is_left_out) > 0 && std::ranges::includes(group.serving, rest) &&
+           redundancy.enough(rest);
+  };
+  if (!std::ranges::all_of(context_.ledger().keeping->groups, has_moved)) return false;
   const std::uint64_t current = fingerprint(live_disks(context_));
   return std::ranges::all_of(
       among, [&](const LiveDisk& disk) { return context_.roll.health(disk.peer)->compared == current; });

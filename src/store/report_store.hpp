@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/error.hpp"
 #include "base/pack.hpp"
 #include "base/units.hpp"
 #include "store/disk.hpp"
@@ -54,6 +55,10 @@ class ReportStore {
   // The reports of one file that was found damaged, or could not be read.
   struct Damage : Range {
     bool abandoned = false;
+  };
+  // What `restore` throws if the reports are not those of the file.
+  struct Misfit : Error {
+    using Error::Error;
   };
   // For each job, the window before which its reports are to go.
   using Surplus = std::map<std::string, WindowId>;

@@ -184,7 +184,7 @@ void ReportStore::restore(std::span<const Published> reports) {
   const bool ends_well =
       place + 1 < job.chunks.size() ? reports.back().window <= job.end_of(place) : reports.back().window == job.last;
   if (!ends_well || decode(records, group_of(name), reports.front().window).size() != reports.size())
-    throw Error("the reports that were fetched do not take the place of the damaged ones");
+    throw Misfit("the reports that were fetched do not take the place of the damaged ones");
   impl_->write_whole(chunk_name(group_of(name), reports.front().window), records);
   impl_->set_condition(name, place, Condition::sound);
   const std::scoped_lock lock(impl_->mutex);

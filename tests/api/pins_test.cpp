@@ -5,7 +5,6 @@
 #include <fstream>
 #include <random>
 
-#include "analysis/open_bugs.hpp"
 #include "api/fixture.hpp"
 #include "api/pinner.hpp"
 
@@ -202,15 +201,16 @@ int copy_until_done(std::vector<PeerShelf>& peers, int most_rounds, bool is_away
       PinShelf& shelf = target.shelf;
       if (!copy.suits(shelf)) continue;
       for (const PinId& id : copy.displaces) {
-        if (copy.borrows) target.lent[id] = shelf.pins().at(id);
+        if (target.borrowed.erase(id) == 0 && copy.borrows) target.lent[id] = shelf.pins().at(id);
         shelf.remove(id);
       }
+      if (copy.source.empty()) continue;
       put_evicting(shelf, copy.pin);
-      target.lent.erase(copy.pin.id);
+      if (target.lent.erase(copy.pin.id) == 0 && copy.borrows) target.borrowed[copy.pin.id] = copy.pin.bytes;
     }
   }
   for (PeerShelf& peer : peers) {
-    if (!is_away) peer.lent.clear();
+    if (!is_away) peer.lent = peer.borrowed = {};
   }
   return rounds;
 }
@@ -346,6 +346,31 @@ TEST_F(AgedOut, ADrainDoesNotWaitForACopyOntoAFullDisk) {
     });
   }
   EXPECT_TRUE(eventually([&] { return keeper.backend.pins_doubled == 7; }));
+}
+
+TEST_F(AgedOut, APinOnAFailedDiskIsCopiedAgainAndHandedBack) {
+  TestPeer failed{kGiB}, spare{kGiB};
+  introduce_all({&failed, &keeper});
+  ASSERT_TRUE(eventually([&] { return pins_on(failed) == 1; }));
+  introduce_all({&failed, &keeper, &spare, &other});
+  ASSERT_TRUE(eventually([&] { return spare.backend.pins_doubled == 7; }));
+  const auto set_failed = [&](bool has_failed) {
+    for (TestPeer* peer : {&spare, &other}) {
+      peer->backend.change([&](peer::Status& status) {
+        status.peers.front().disk_failed = has_failed;
+        ++status.lineup;
+      });
+    }
+  };
+  const std::string name = PinId::of("j", {kStart + 15, kStart + 22}).file_name();
+  const auto file = failed.directory.path() / "incidents" / "bundles" / name;
+  std::ofstream(file) << "unreadable";
+  set_failed(true);
+  EXPECT_TRUE(download(other, query(15, 22)).bytes == while_held);
+  ASSERT_TRUE(eventually([&] { return pins_on(spare) == 1; }));
+  std::ofstream(file) << while_held;
+  set_failed(false);
+  EXPECT_TRUE(eventually([&] { return pins_on(spare) == 0 && spare.backend.pins_doubled == 9; }));
 }
 
 TEST_F(AgedOut, ADamagedPinIsNeitherCopiedNorCounted) {
@@ -608,9 +633,9 @@ TEST(PinCopies, NoPinGoesWhileAPeerIsAwayBesideADrainedOne) {
 }
 
 TEST(PinCopies, ShelvesThatAreRepackedAfterAnAbsenceKeepTheirLastPins) {
-  unsigned seed = 0;
-  while (seed < 500 && Absence(seed, true, 80).kept_afterwards) ++seed;
-  EXPECT_OPEN_BUG(406, seed, 500);
+  for (const bool first_drains : {true, false}) {
+    for (unsigned seed = 0; seed < 500; ++seed) EXPECT_TRUE(Absence(seed, first_drains, 80).kept_afterwards) << seed;
+  }
 }
 
 TEST_F(AgedOut, AThirdCopyMakesWayBeforeAnyPinsLast) {

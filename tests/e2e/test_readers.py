@@ -72,6 +72,16 @@ def test_an_export_tells_a_hole_from_events_that_have_aged_out() -> None:
             assert words in subprocess.run(command, capture_output=True).stderr
 
 
+def test_an_export_that_a_pin_stands_in_for_says_aged_out_only_below_the_floor() -> None:
+    with ScriptedPeer() as peer:
+        peer.job |= {"first": NOW - 9, "last": NOW + 40}
+        for floor, words in ((None, b"are missing"), (NOW + 20, b"have aged out")):
+            peer.bundles = [(ROOT / "tests/data/formats/version-1.bundle").read_bytes()]
+            peer.status["jobs"] = [{"job": JOB, "floor": floor}]
+            command = [str(BINARY), "export", "--cluster", peer.url, f"--from={NOW - 9}", f"--to={NOW + 40}", "--out=-"]
+            assert words in subprocess.run(command, capture_output=True).stderr.splitlines()[1]
+
+
 def test_a_job_whose_reports_have_all_aged_out_is_not_an_empty_one() -> None:
     with ScriptedPeer() as peer:
         peer.job |= {"running": False, "fresh": False, "first": None, "last": None, "aged_out": True}

@@ -1,12 +1,13 @@
 """The quick scenarios, held to the promised ten seconds and not to their tighter limits. run_faults.py plays all."""
 
+import errno
 import json
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
-from local_cluster import Cluster
+from local_cluster import BINARY, Cluster
 from run_faults import play_apart, why_skipped
 from scenario import PROMPT, SCENARIOS
 from testbed import shimmed, write_shim
@@ -42,3 +43,18 @@ def test_recordings_made_apart_on_wrong_clocks_are_checked_together(tmp_path: Pa
     least_ms, most_ms = figures["cluster_ahead_ms"]
     assert figures["reports"] >= 5 and least_ms < -100 and most_ms > 240
     assert part.returncode == 1 and "invented" in part.stdout
+
+
+def test_an_output_that_cannot_be_synced_leaves_the_earlier_one(tmp_path: Path) -> None:
+    def analyze(sync_errno: int) -> int:
+        write_shim(shim := tmp_path / "shim", sync_errno=sync_errno)
+        trace = HERE.parent / "data/examples/ping-pong.jsonl"
+        return subprocess.run(
+            [*shimmed(shim), BINARY, "analyze", trace, "--html", page], capture_output=True
+        ).returncode
+
+    page = tmp_path / "page.html"
+    assert analyze(0) == 0
+    earlier = page.stat().st_ino, page.read_bytes()
+    assert analyze(errno.EIO) != 0
+    assert (page.stat().st_ino, page.read_bytes()) == earlier

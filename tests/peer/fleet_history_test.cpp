@@ -375,6 +375,24 @@ TEST_F(FleetHistory, AKeeperWithANewDiskDoesNotAnswerBeforeItsFellowsAreBack) {
   EXPECT_EQ(replaced.boot()->reports.runs("job0").back().first, oracle.reports("job0").begin()->first);
 }
 
+TEST_F(FleetHistory, ADrainEndsBesideAKeeperWhoseDiskIsFull) {
+  const wire::Address leaving = keepers("job0").front();
+  const wire::Address full =
+      std::ranges::find_if(peers, [&](const auto& peer) { return !oracle.serves(peer.second, "job0"); })->first;
+  peers.at(full).disk.capacity_bytes = 0;
+  stage.world.run_for(10 * kSecond);
+  peers.at(leaving).order(Order::drain, leaving);
+  ASSERT_TRUE(within(40, [&] { return std::ranges::any_of(peers.at(leaving).status()->peers, &PeerState::drained); }));
+  for (const auto& source : sources) {
+    const std::string& job = source.first;
+    const auto has_history = [&](const wire::Address& peer) {
+      return peer != leaving && peer != full &&
+             peers.at(peer).boot()->reports.runs(job).back().first == oracle.reports(job).begin()->first;
+    };
+    EXPECT_GE(std::ranges::count_if(keepers(job), has_history), 2) << job;
+  }
+}
+
 TEST_F(FleetHistory, OutlastsLongReadErrorsWhileAllItsKeepersDrain) {
   for (auto& [address, peer] : peers) peer.settings.reports.bytes = kMiB;  // for small files
   restart_all();

@@ -1,4 +1,5 @@
 // Disks that fail, hang or cannot be read while their peers run on, beside shedding, drains and repair.
+#include "analysis/open_bugs.hpp"
 #include "peer/stores_fixture.hpp"
 #include "store/samples.hpp"
 
@@ -144,6 +145,41 @@ TEST_F(UnsoundDisks, OneThatHasFailedIsDrainedIfOthersHaveItsReports) {
   world.run_for(3 * kSecond);
   drain("d");
   EXPECT_TRUE(run_until([&] { return drained("d"); }, 30 * kSecond));
+}
+
+TEST_F(UnsoundDisks, OneThatHasFailedIsDrainedOnceItsReportsHaveAgedOut) {
+  retention = {.bytes = 64 * kKiB, .windows = 15};
+  run_on({{"a", 200}, {"b", 200}, {"c", 200}, {"d", 200}});
+  fail_disk_of("d");
+  EXPECT_THROW(peers.at("d").reports.read("job", 0, 1), Error);
+  world.run_for(40 * kSecond);
+  ASSERT_GT(peers.at("a").reports.range("job")->first, peers.at("d").reports.range("job")->last);
+  drain("d");
+  EXPECT_OPEN_BUG(1015, run_until([&] { return drained("d"); }, 30 * kSecond), true);
+}
+
+TEST_F(UnsoundDisks, OneThatFailsInAnIdleClusterIsNotHealthyUntilItWorks) {
+  run_on({{"a", 200}, {"b", 200}, {"c", 200}, {"d", 200}});
+  ending = true;
+  world.run_for(30 * kSecond);
+  for (const char* peer : {"b", "d"}) peers.at(peer).segments.append({&item, 1});
+  fail_disk_of("d");
+  EXPECT_THROW(peers.at("d").reports.read("job", 0, 1), Error);
+  world.run_for(3 * kSecond);
+  EXPECT_FALSE(run_until([&] { return healthy(); }, 90 * kSecond));
+  EXPECT_FALSE(peers.at("d").reports.damage().at(0).abandoned);
+  EXPECT_EQ(copies_among({"a", "b", "c"}), 2);
+  peers.at("d").disk.failing_syncs = 0;
+  peers.at("d").disk.unreadable = false;
+  EXPECT_TRUE(run_until([&] { return healthy(); }, 60 * kSecond));
+}
+
+TEST_F(UnsoundDisks, ADrainEndsThoughAllSyncsAreSlow) {
+  run_on({{"a", 400}, {"b", 400}, {"c", 400}, {"d", 400}});
+  world.run_for(60 * kSecond);
+  for (auto& [address, peer] : peers) peer.loop.disk_delay = 100 * kMillisecond;
+  drain("d");
+  EXPECT_OPEN_BUG(924, run_until([&] { return drained("d"); }, 60 * kSecond), true);
 }
 
 TEST_F(UnsoundDisks, ReportsThatWereSetAsideAreTakenBackIfNoOtherPeerHasThem) {

@@ -30,6 +30,7 @@ void Census::observe() {
       disks_[machine].short_at = cluster_.stage.world.now();
   }
   follow_ledger();
+  for (const Machine* machine : cluster_.members()) check_deleted_reports(*machine);
   if (++ticks_ % kTicksPerCount != 0) return;
   for (const Machine* machine : cluster_.members()) check_deletions(*machine);
 }
@@ -103,6 +104,25 @@ void Census::check_cut(const Machine& machine, const cluster::Retention& before)
     throw Violation(fmt::format("promise of copies: one small peer has cut the history on {}", machine.address));
 }
 
+// A peer that was away may retire all that it had, and go on after windows that it never held.
+void Census::check_deleted_reports(const Machine& machine) {
+  if (machine.boot() == nullptr || machine.boot()->reports.blind()) return;
+  Seen& seen = disks_[&machine];
+  for (const Job& job : cluster_.jobs) {
+    const auto held = machine.boot()->reports.range(job.name).value_or(store::ReportStore::Range{});
+    const store::ReportStore::Range had = std::exchange(seen.reports[job.name], held);
+    if (had.first == 0 || held.first == had.first || !cluster_.oracle.serves(machine, job.name)) continue;
+    const auto& reports = cluster_.oracle.reports(job.name);
+    const auto owed = reports.lower_bound(std::max(had.first, seen.reports_retired[job.name]));
+    // Its very last may have been only deferred when it died, and need not be filed once it is too old to keep.
+    const WindowId too_old = window_at(cluster_.stage.world.now()) - machine.settings.reports.windows;
+    const WindowId last = had.last < too_old ? had.last - 1 : had.last;
+    if (owed != reports.end() && owed->first <= last && (held.first == 0 || owed->first < held.first))
+      break_promise(fmt::format("{} has deleted reports that were not retired", machine.address), job.name,
+                    owed->first);
+  }
+}
+
 void Census::check_deletions(const Machine& machine) {
   // What a disk cannot read is not listed, but must be back afterwards: `check_healthy` sees to that.
   if (machine.boot() == nullptr || machine.boot()->reports.blind()) return;
@@ -111,16 +131,6 @@ void Census::check_deletions(const Machine& machine) {
   for (const Job& job : cluster_.jobs) {
     const auto& reports = cluster_.oracle.reports(job.name);
     if (reports.empty()) continue;
-    const auto held = machine.boot()->reports.range(job.name);
-    WindowId& first = seen.first_reports[job.name];
-    if (!cluster_.oracle.serves(machine, job.name)) first = 0;
-    const bool deleted = first != 0 && held && held->first > std::max(first, seen.reports_retired[job.name]);
-    if (deleted && reports.lower_bound(std::max(first, seen.reports_retired[job.name]))->first < held->first)
-      break_promise(fmt::format("{} has deleted reports that were not retired, up to window {}", machine.address,
-                                Stage::since_start(held->first - 1)),
-                    job.name, std::max(first, seen.reports_retired[job.name]));
-    first = held ? held->first : 0;
-
     for (const auto& [window, report] : reports) {
       const StreamId stream = report.manifest.stream;
       if (retention_.is_retired(stream, window) || window < store::floor_in(seen.shed, stream)) continue;

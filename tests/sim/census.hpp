@@ -33,13 +33,15 @@ class Census {
     Nanos short_at = 0;  // when it was last short of room
     store::Floors shed;  // the highest that the ledger has had for it
     std::set<std::pair<StreamId, SliceId>> slices;
-    std::map<std::string, WindowId> first_reports, reports_retired;
+    std::map<std::string, store::ReportStore::Range> reports;
+    std::map<std::string, WindowId> reports_retired;
     std::uint64_t room_bytes = 0;  // as last seen
   };
 
   void follow_ledger();
   void check_rise(const cluster::Retention& before) const;
   void check_cut(const Machine& machine, const cluster::Retention& before) const;
+  void check_deleted_reports(const Machine& machine);
   void check_deletions(const Machine& machine);
   // Of those machines, the ones that have the segment and have not shed it.
   std::vector<Machine*> copies(const std::vector<Machine*>& among, StreamId stream, SliceId slice,

@@ -327,10 +327,14 @@ class Upkeep {
     for (const auto& [job, last] : latest) {
       for (const Machine* machine : cluster_.members()) {
         if (!machine->status()->serves(job)) continue;
+        const WindowId first = machine->has_room_for_reports() ? 0 : machine->boot()->reports.range(job).value().first;
         for (const auto& [window, report] : cluster_.oracle.reports(job)) {
-          require(window > last ||
+          require(window < first || window > last ||
                       pack(machine->boot()->reports.read(job, window, 1)) == pack(std::vector{report.published}),
-                  job, window, "promise 2: {} lacks a report that a backup had", machine->address);
+                  job, window,
+                  "promise 2: {} lacks a report that a backup had, and holds {} bytes of them from window {}",
+                  machine->address, machine->boot()->reports.usage().bytes,
+                  Stage::since_start(machine->boot()->reports.range(job).value().first));
         }
       }
     }
