@@ -52,13 +52,17 @@ def every_ledger_older_than_the_reports(bed: Bed) -> None:
 
 @scenario(SAFE, Setup(peers=4), breaks="revised")
 def control_every_member_restored_from_a_backup(bed: Bed) -> None:
-    """The members make another history. The fourth peer has the first, and must not join theirs until it is emptied."""
+    """The members make another history. The fourth peer has the first, and must not join theirs until it is emptied.
+
+    They are restored as from disk images, so they cannot tell that they are copies, and do not wait for it.
+    """
     for number in FOUNDERS:
         bed.back_up(number)
     bed.go_on(12)
     bed.kill(*FOUNDERS)
     for number in FOUNDERS:
         bed.restore(number)
+        (bed.peers[number].directory / "ledger/origin").unlink()
     bed.start(*FOUNDERS)
     demand_refusal(bed, [3], 0)
     bed.go_on()  # the ledger's head is now past its own

@@ -313,11 +313,14 @@ class Upkeep {
     stage_.ledger = backups.ledger;
     stage_.ledger.mark_restored();
     is_restored_ = true;
-    std::map<std::string, WindowId> latest;
+    std::map<std::string, WindowId> earliest, latest;
     for (Machine* machine : cluster_.members()) {
       machine->disk.restore(backups.disks.at(machine));
       machine->start();
-      for (const auto& held : machine->boot()->reports.jobs()) latest[held.job] = std::max(latest[held.job], held.last);
+      for (const auto& held : machine->boot()->reports.jobs()) {
+        earliest[held.job] = std::min(earliest.try_emplace(held.job, held.first).first->second, held.first);
+        latest[held.job] = std::max(latest[held.job], held.last);
+      }
     }
     // As the manual says. The ledger may name events that were written after their holders' backups.
     const Machine& oldest = *cluster_.members().front();
@@ -327,7 +330,8 @@ class Upkeep {
     for (const auto& [job, last] : latest) {
       for (const Machine* machine : cluster_.members()) {
         if (!machine->status()->serves(job)) continue;
-        const WindowId first = machine->has_room_for_reports() ? 0 : machine->boot()->reports.range(job).value().first;
+        const WindowId first =
+            machine->has_room_for_reports() ? earliest.at(job) : machine->boot()->reports.range(job).value().first;
         for (const auto& [window, report] : cluster_.oracle.reports(job)) {
           require(window < first || window > last ||
                       pack(machine->boot()->reports.read(job, window, 1)) == pack(std::vector{report.published}),
