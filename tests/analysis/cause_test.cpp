@@ -238,5 +238,31 @@ TEST(Causes, TheFrameIsFromTheOperatorThatWasSampledMost) {
   EXPECT_EQ(reports(script, 10).back()["verdict"]["frame"], "A.a in parse");
 }
 
+// The straggler's verdicts from its fifth second on, as each one's cause and whether it advises a restart.
+std::set<std::pair<std::string, bool>> causes_with(const std::function<Vitals(Nanos)>& signs) {
+  Script script = slow_from_the_sixth_window().write(18);
+  for (Nanos time = ms(6000); time < ms(18'000); time += kSliceLength) script[3].vitals[time] = signs(time);
+  const std::vector<Json> all = reports(script, 18);
+  std::set<std::pair<std::string, bool>> causes;
+  for (const Json& report : std::span(all).subspan(10))
+    causes.emplace(report["verdict"].value("cause", ""), report["verdict"].value("restart_helps", false));
+  return causes;
+}
+
+TEST(Causes, AWorkerThatIsMostlyBlockedIsNotMovedForItsWaitsForACore) {
+  EXPECT_THAT(causes_with([](Nanos) { return Vitals{.cpu_ns = ms(20), .run_queue_ns = ms(25)}; }),
+              testing::ElementsAre(testing::Pair("blocked", false)));
+}
+
+TEST(Causes, OneWindowsSignsDoNotChangeTheCause) {
+  for (const Vitals& chance : {Vitals{.cpu_ns = ms(32), .run_queue_ns = ms(50)},
+                               Vitals{.cpu_ns = ms(32), .run_queue_ns = 0, .runtime_pause_ns = ms(25)}}) {
+    const auto signs = [&](Nanos now) {
+      return now / kSecond % 4 == 3 && now > ms(10'000) ? chance : Vitals{.cpu_ns = ms(32), .run_queue_ns = 0};
+    };
+    EXPECT_THAT(causes_with(signs), testing::ElementsAre(testing::Pair("blocked", false)));
+  }
+}
+
 }  // namespace
 }  // namespace holdup::analysis

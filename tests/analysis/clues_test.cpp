@@ -151,5 +151,30 @@ TEST(Clues, AKeysShareCountsTheRecordsThatQueueForItsWorker) {
 
 TEST(Clues, AnotherOperatorsKeysAreNotShown) { EXPECT_FALSE(verdict_on_keys({{"", 400}}, "log").contains("keys")); }
 
+// The same key, from `hot` on. The source reads `read` records for each batch, and a filter leaves 100 of them.
+double share_of_a_queued_key(Nanos hot, const std::function<std::uint64_t(Nanos)>& read) {
+  Stream stream{.cost = [](WorkerId, Nanos) { return ms(55); }};
+  stream.key = [=](WorkerId batch, Nanos now) { return now >= hot && batch % 5 < 3 ? 0 : batch; };
+  Script script = stream.write(kCluesWindows);
+  for (Line& line : script[0].lines) {
+    if (line.kind != Kind::send && line.value == 100) line.value = read(line.time);
+  }
+  for (Nanos time = 0; time < hot; time += ms(500)) script[1].vitals[time].samples.keys = {{"score", 625, {}}};
+  for (Nanos time = hot; time < kCluesWindows * kSecond; time += ms(500))
+    script[1].vitals[time].samples.keys = {{"score", 700, {{"", 600}}}};
+  return share_of(last_finding(script)["keys"], {{"key", "key #1"}});
+}
+
+TEST(Clues, AKeysShareNeedsNoPastInWhichItsStageKeptUp) {
+  EXPECT_NEAR(share_of_a_queued_key(0, [](Nanos) { return 100; }), 0.6, 0.03);
+}
+
+TEST(Clues, AKeysShareOutlastsAChangeInAFilter) {
+  EXPECT_NEAR(share_of_a_queued_key(kCluesChangeAt, [](Nanos now) { return now < kCluesChangeAt ? 100 : 300; }), 0.6,
+              0.03);
+  EXPECT_NEAR(share_of_a_queued_key(kCluesChangeAt, [](Nanos now) { return now < kCluesChangeAt ? 200 : 100; }), 0.6,
+              0.03);
+}
+
 }  // namespace
 }  // namespace holdup::analysis

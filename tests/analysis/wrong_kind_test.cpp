@@ -197,5 +197,21 @@ TEST(WrongKind, ARoundOfOneTaskAccusesNobody) {
   EXPECT_OPEN_BUG(338, answers(reports(script, 30), 0), Each(Not(testing::ContainsRegex("skew|slow_worker"))));
 }
 
+// A query's short stages are followed by one whose tasks all take 25 s.
+TEST(WrongKind, TheFirstTasksOfANewStageAreNotSlow) {
+  const Tasks scans{.counts = Tasks::Counts::last, .labels = true, .op = "scan"};
+  const Tasks join{.usual = ms(25'000), .counts = Tasks::Counts::last, .labels = true};
+  Script script = scans.write(0);
+  Nanos now = 0;
+  for (int round = 0; now < ms(30'000); ++round)
+    now = (now < kTroubleBegins ? scans : join).write_round(script, round, now);
+  EXPECT_OPEN_BUG(346, answers(reports(script, 30), 0), Each(Not(HasSubstr("slow_operator"))));
+}
+
+TEST(WrongKind, TheReportsOfTwoSecondsShowASlowRank) {
+  const auto all = computing([](WorkerId id, Nanos) { return id == 3 ? ms(300) : ms(100); }).play(2);
+  EXPECT_OPEN_BUG(346, answers(all, 1), Not(Contains("fine none")));
+}
+
 }  // namespace
 }  // namespace holdup::analysis

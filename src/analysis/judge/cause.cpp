@@ -30,6 +30,11 @@ std::optional<Ratio> blocked_part(const WorkerFacts& worker) {
   return blocked ? std::optional(ratio(*blocked, worker.total(&WorkerSummary::busy))) : std::nullopt;
 }
 
+// On its core, or blocked within a run.
+Nanos time_worked(const WorkerFacts& worker) {
+  return worker.vitals.cpu_ns.value_or(0) + losses_of(worker)[kBlocked].value_or(0);
+}
+
 // In this window. A worker that has always been slower than its like loses that too, unless it has just got worse.
 Nanos time_lost(const WorkerFacts& worker, const Evidence& evidence) {
   const Nanos busy = worker.total(&WorkerSummary::busy);
@@ -55,9 +60,8 @@ std::array<Nanos, kCauses.size()> losses_of_like(const Case& now, const Finding&
     if (&other == &member || std::ranges::none_of(now.seen.workers[id].uses, runs_it)) continue;
     Losses losses = losses_of(now.seen.workers[id]);
     // A thread that works more waits for its core more often.
-    if (const segment::Sign cpu = now.seen.workers[id].vitals.cpu_ns;
-        losses[kContention] && cpu > 0 && witness.vitals.cpu_ns > cpu)
-      losses[kContention] = scale(*losses[kContention], *witness.vitals.cpu_ns, *cpu);
+    if (const Nanos worked = time_worked(now.seen.workers[id]); losses[kContention] && worked > 0)
+      losses[kContention] = scale(*losses[kContention], std::max(worked, time_worked(witness)), worked);
     // Where processes have no names, equal stops show which workers share one.
     const bool together = member.process != kNobody ? other.process == member.process
                                                     : time_stopped(witness, false) > kScheduling &&
@@ -144,6 +148,10 @@ void find_in_worker(const Case& now, Finding& finding) {
   for (std::size_t i = 0; i < kCauses.size(); ++i) {
     // A quota draws a collection out.
     if (kCauses[i] == Cause::garbage_collection && own[rank_of(Cause::cpu_quota)] > times(own[i].value_or(0), kGross))
+      continue;
+    // A thread that is often blocked waits for a core each time that it wakes.
+    if (i == kContention && own[kBlocked] && split_op(finding.op).system.empty() &&
+        *own[kBlocked] - like[kBlocked] > std::max(least, *own[i] - like[i]))
       continue;
     // While the hypervisor has the core, the shipper is late and the run queue stands still too.
     if (!own[i] || *own[i] - like[i] - (i == kPaused || i == kContention ? stolen : 0) <= least) continue;
@@ -380,6 +388,25 @@ void find_cause(const Case& now, Finding& finding) {
   } else if (!in_machine || finding.cause == Cause::slow_core) {
     finding.frame = commonest_frame(worker.frames);
   }
+}
+
+void follow_cause(const Case& now, const Finding& before, Finding& latest) {
+  // Stops that have ceased do not explain the little slowness that is left.
+  const bool stops_ceased = before.cause == Cause::paused && !latest.is_fitful() &&
+                            latest.slowness < std::min(log_of(kGross), before.slowness / 3);
+  const bool in_worker = latest.culprit.kind == Trouble::slow_worker;
+  // A rival shows for as long as it slows a worker down, unless the window holds only a part of a step.
+  const bool rival_has_gone = in_worker && before.cause == Cause::cpu_contention && now.span == 1 &&
+                              now.seen.workers.at(latest.witness.first).vitals.run_queue_ns;
+  const bool says_nothing = latest.cause == Cause::unknown && !latest.computes && !stops_ceased && !rival_has_gone;
+  const int votes = std::clamp(before.cause_votes, 0, kRateSteps);
+  if (!says_nothing && (latest.cause == before.cause || votes <= 1 || !in_worker || latest.computes || stops_ceased)) {
+    latest.cause_votes = latest.cause == before.cause ? std::min(votes + 1, kRateSteps) : 1;
+    return;
+  }
+  std::tie(latest.cause, latest.cause_part) = std::tie(before.cause, before.cause_part);
+  latest.cause_votes = says_nothing ? votes : votes - 1;
+  if (!says_nothing) latest.frame = before.frame;
 }
 
 void learn_crowding(const Case& now, Past& next) {

@@ -22,6 +22,9 @@ void learn_blocking(const Case& now, const std::string& op, Stage& stage);
 // Sets the finding's cause and frame. Excess that is in a wait for an outside system becomes `slow_dependency`.
 void find_cause(const Case& now, Finding& finding);
 
+// One window's signs may be chance, so the cause that most of the latest windows have shown stays.
+void follow_cause(const Case& now, const Finding& before, Finding& latest);
+
 // For a window in which the job is well.
 void learn_crowding(const Case& now, Past& next);
 

@@ -35,12 +35,29 @@ Ratio loss_shown(const Case& now, const Verdict& verdict, const Finding& finding
   return any + std::min(any, kFreeLoss / 2);
 }
 
+// Costs outlast their stage by some steps, and the next stage may be slower for reasons of its own.
+bool has_ceased(const Past& next, const Finding& finding) {
+  const auto stage = next.stages.find(finding.op);
+  return finding.evidence.in_thousandths() && stage != next.stages.end() && stage->second.unseen > 0;
+}
+
+// Its workers are slow at their work, and did next to none in this window. So the job has halted for something else.
+bool only_waited(const Case& now, const Finding& finding) {
+  const auto waited = [&](PieceId piece) {
+    const Member& member = now.members.at(piece.first);
+    return member.is_whole() && member.busy < times(member.usual_busy, kCollapsed);
+  };
+  return finding.evidence.in_thousandths() && now.span == 1 && !finding.pieces.empty() &&
+         std::ranges::all_of(finding.pieces, waited);
+}
+
 // The part of this window that the job is known to have lost under the finding.
 Ratio loss_under(const Case& now, const Verdict& verdict, const Finding& finding) {
   const Symptom& symptom = verdict.symptom;
   const bool leads = &finding == verdict.findings.data();
   if (finding.guessed || (leads ? verdict.in_recess || is_only_scaled_down(verdict) : finding.has_shrunk())) return 0;
   if (finding.certain || (leads && verdict.falls_behind)) return kOne;
+  if (only_waited(now, finding)) return 0;
   // Nothing but the harm itself bears it out.
   if (finding.culprit.kind == Trouble::unexplained) return std::min(finding.cost, percent(30));
   if (finding.has_crept() && !symptom.unsettled) return finding.cost;
@@ -65,12 +82,6 @@ Ratio bare_slowness(const Finding& finding) {
 bool is_one_of_the_crowd(const PassedLeads& passed, const Claim& claim) {
   return passed.count > kSpells && claim.slowness > 0 && claim.slowness <= passed.slowness + log_of(kNotable) &&
          claim.named < std::min(2 * passed.longest, kLasting);
-}
-
-// Costs outlast their stage by some steps, and the next stage may be slower for reasons of its own.
-bool has_ceased(const Past& next, const Finding& finding) {
-  const auto stage = next.stages.find(finding.op);
-  return finding.evidence.in_thousandths() && stage != next.stages.end() && stage->second.unseen > 0;
 }
 
 // Whether a worker has just become as quick as its like again, with no confirmed finding about it.
@@ -112,20 +123,21 @@ bool has_passed_before(const Past& next, const Finding& finding) {
          std::ranges::count_if(next.noise, has_recovery) >= kSpells;
 }
 
-// Its test has had more against it than for it lately. The job may stay slower for a while after a machine recovers.
-bool is_recovering(const Past& next, const Finding& finding) {
+// The latest step has not shown it. The job may stay slower for a while after a machine recovers.
+bool is_recovering(const Case& now, const Past& next, const Finding& finding) {
   return !finding.certain && std::ranges::any_of(next.tracks, [&](const Track& track) {
-    return track.doubt >= kClear / 2 && track.finding().culprit == finding.culprit;
+    const bool is_milder = !finding.is_fitful() && track.milder >= std::max(2, now.span) + track.usual_quiet;
+    return (track.doubt >= kClear / 2 || is_milder) && track.finding().culprit == finding.culprit;
   });
 }
 
 // A core that is slow for no measured cause often recovers. The incident may have begun long before, on another
 // machine.
-bool may_pass(const Verdict& verdict, const Finding& finding, const Claim& claim) {
+bool may_pass(const Case& now, const Verdict& verdict, const Finding& finding, const Claim& claim) {
   const bool is_young =
       claim.named < kLasting && (finding.cause == Cause::slow_core || has_passed_before(verdict.next, finding));
   const bool fades = &finding == verdict.findings.data() && verdict.fading;
-  return (claim.slowness > 0 && (is_young || fades)) || is_recovering(verdict.next, finding) ||
+  return (claim.slowness > 0 && (is_young || fades)) || is_recovering(now, verdict.next, finding) ||
          (claim.is_confirmed() && !claim.witnessed);
 }
 
@@ -188,7 +200,7 @@ void confirm_findings(const Case& now, Verdict& verdict) {
     }
     claim.pieces.resize(std::min(claim.pieces.size(), kPiecesInAClaim));
     claim.witnessed |= claim.is_confirmed() && !has_ceased(verdict.next, finding);
-    finding.may_pass = may_pass(verdict, finding, claim);
+    finding.may_pass = may_pass(now, verdict, finding, claim);
     finding.confirmed = claim.is_confirmed() && !finding.guessed;
   };
   for (Finding& finding : verdict.findings) confirm(finding);

@@ -187,7 +187,9 @@ class WorkJudge {
     // Any other that is off the path keeps a trace of its excess, which still tells how much of that is new.
     const Ratio share = std::max(share_of(id, instance), times(busy, is_avoided ? kOffPath : percent(1) / 2));
     const Ratio excess = lost(share, contrast.is_role ? bias.usual : kOne);
-    const Ratio off_path = lost(std::max<Ratio>(0, times(busy, contrast.hidden) - share), bias.usual);
+    // Only the job's harm speaks against one that no path leads through, and in its first windows that may be chance.
+    const Ratio hidden = now_.before.age < kTrustAfter && now_.before.lessons < kTrustAfter ? 0 : contrast.hidden;
+    const Ratio off_path = lost(std::max<Ratio>(0, times(busy, hidden) - share), bias.usual);
     sum.finding.witness = {id, kNobody};
     sum.finding.excess += excess;
     sum.finding.fresh += lost(share, bias.usual);

@@ -90,6 +90,7 @@ struct Finding {
   bool direction_unsure = false, both_ways = false;
   Cause cause = Cause::unknown;
   Ratio cause_part = 0;  // of the witness's time, that the vital sign took
+  int cause_votes = 0;   // by how many windows that cause leads any other, up to kRateSteps
   std::string frame;
   std::string grew_in;  // the operator upstream from which a stage gets more work
   std::vector<int> cycle;
@@ -108,7 +109,7 @@ struct Finding {
   }
   MSGPACK_DEFINE(culprit, witness, op, evidence, pieces, members, excess, fresh, since_start, off_path, slowness,
                  certain, direction_unsure, both_ways, fitful, cause, cause_part, frame, grew_in, cycle, detail,
-                 confirmed, guessed, warming, computes, unlike_work)
+                 confirmed, guessed, warming, computes, unlike_work, cause_votes)
 };
 
 // The root of waits that have lasted so long.

@@ -49,6 +49,24 @@ std::optional<std::int64_t> records_sent_to(const Case& now, const std::string& 
   return bounded(scale(*read, usual->second.taken, usual->second.read));
 }
 
+// Light keys are spread about evenly, so a worker is sent as many of those as each of the `others` takes.
+std::optional<std::int64_t> load_by_light_keys(const segment::KeyCounts& counts, std::vector<std::int64_t> others) {
+  if (counts.heavy.empty() || others.empty()) return std::nullopt;
+  std::int64_t light = counts.records;
+  for (const auto& [text, count] : counts.heavy)
+    light -= count >= counts.heavy.front().second / kManyRuns ? bounded(count) : 0;
+  if (ratio(light, counts.records) < kLeastHeavyKey) return std::nullopt;
+  return bounded(scale(median(std::move(others)), counts.records, light));
+}
+
+// A worker that is flat out takes what it can, not what it is sent. Its load is what the others did not get. But the
+// stage may never have shown its part of the input, and a filter may have changed that. Then the light keys tell.
+std::int64_t load_sent(std::int64_t taken, std::optional<std::int64_t> by_input, std::optional<std::int64_t> by_keys) {
+  if (!by_input) return std::max(taken, by_keys.value_or(0));
+  const std::int64_t other = by_keys.value_or(*by_input);
+  return std::max(*by_input, other) > times(std::min(*by_input, other), kOverdue) ? other : *by_input;
+}
+
 void count_keys(const Case& now, const Finding& finding, OpId op, KeyTally& tally) {
   const auto faded = [&](std::int64_t sum) {
     return bounded(sum) - bounded(sum) / (std::int64_t{kKeyMemorySteps} * now.span);
@@ -57,21 +75,27 @@ void count_keys(const Case& now, const Finding& finding, OpId op, KeyTally& tall
   for (auto& [text, count] : sum.heavy) count = faded(count);
   std::int64_t load = 0, stage_load = 0;
   bool is_flat_out = false;
+  std::vector<std::int64_t> others;  // the loads of those that keep up
   for (const WorkerId id : now.seen.ids()) {
     const WorkerFacts& worker = now.seen.workers[id];
     stage_load = bounded(stage_load + keyed_load(worker, op, finding));
-    if (!holds_excess(now, id, op, finding)) continue;
+    if (!holds_excess(now, id, op, finding)) {
+      if (const std::int64_t taken = records_taken(worker, op); taken > 0 && now.members[id].busy < kFlatOut)
+        others.push_back(taken);
+      continue;
+    }
     load = bounded(load + keyed_load(worker, op, finding));
     is_flat_out |= now.members[id].receives && now.members[id].busy >= kFlatOut;
     if (worker.samples.keys.contains(op)) sum.add(worker.samples.keys.at(op));
   }
   if (sum.records <= 0) return;
-  // A worker that is flat out takes what it can, not what it is sent. Its load is what the others did not get.
-  if (const auto sent = records_sent_to(now, finding.op);
-      sent && is_flat_out && finding.evidence.measure == "records") {
-    if (*sent == 0) return;
-    load = std::max<std::int64_t>(load + *sent - stage_load, 0);
-    stage_load = *sent;
+  if (is_flat_out && finding.evidence.measure == "records") {
+    const std::optional<std::int64_t> sent = records_sent_to(now, finding.op);
+    if (sent == 0) return;
+    const std::int64_t rest = stage_load - load;
+    load = load_sent(load, sent ? std::optional(std::max<std::int64_t>(*sent - rest, 0)) : std::nullopt,
+                     load_by_light_keys(sum, std::move(others)));
+    stage_load = bounded(load + rest);
   }
   tally = {std::move(sum.heavy), sum.records, bounded(faded(tally.load) + load),
            bounded(faded(tally.stage_load) + stage_load)};

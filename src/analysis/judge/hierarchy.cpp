@@ -202,7 +202,12 @@ std::vector<Finding> explain(const Case& now, const std::vector<Witness>& pieces
 std::vector<Finding> explain_overdue(const Case& now, const std::vector<Finding>& runs) {
   Finding whole = runs.front();
   const auto stage = now.before.stages.find(whole.op);
-  const int instances = stage == now.before.stages.end() ? 0 : stage->second.usual_workers;
+  // Those whose events are still to come may hang too.
+  const auto is_late = [&](const auto& instance) { return now.seen.is_among(now.seen.spec.late, instance.first); };
+  const std::ptrdiff_t instances =
+      stage == now.before.stages.end()
+          ? 0
+          : stage->second.usual_workers - std::ranges::count_if(stage->second.instances, is_late);
   const auto in_stage = std::ranges::count(runs, whole.op, &Finding::op);
   const Member& first = now.members.at(whole.witness.first);
   const auto all_share = [&](int Member::*place) {
@@ -212,7 +217,11 @@ std::vector<Finding> explain_overdue(const Case& now, const std::vector<Finding>
   // Machines do not hang at the same moment, but what their runs call does.
   const auto [least, most] =
       std::ranges::minmax(runs | std::views::transform([](const Finding& run) { return run.evidence.value; }));
-  const bool at_once = (in_stage > 1 || runs.size() > 2) && (most - least) * kMillisecond <= kSliceLength &&
+  // It then catches the runs that are under way, which began up to a run apart.
+  std::set<int> hosts;
+  for (const Finding& run : runs) hosts.insert(now.members.at(run.witness.first).host);
+  const Nanos apart = kSliceLength + (std::ssize(hosts) >= kManyRuns ? whole.evidence.typical * kMillisecond : 0);
+  const bool at_once = (in_stage > 1 || runs.size() > 2) && (most - least) * kMillisecond <= apart &&
                        first.host != kNobody && !all_share(&Member::host);
   if (at_once || (2 * in_stage > instances && (in_stage >= instances || !all_share(&Member::host)))) {
     whole.culprit = {.kind = Trouble::slow_operator, .op = whole.op};

@@ -171,10 +171,11 @@ struct Track {
   bool accused = false;
   int age = 0;        // windows for which it has been, up to kLasting
   int borne_out = 0;  // windows that gave evidence, likewise
+  int milder = 0;     // windows in a row that showed under half of the slowness that it is named for, likewise
 
   const Finding& finding() const { return names.at(0).second; }
   MSGPACK_DEFINE(names, evidence, doubt, cost, last_cost, slowness, first_excess, quiet, usual_quiet, accused, age,
-                 borne_out)
+                 borne_out, milder)
 };
 
 // What the job has lost under a finding.

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "analysis/judge/cause.hpp"
 #include "analysis/judge/visits.hpp"
 
 namespace holdup::analysis {
@@ -63,6 +64,10 @@ void discount_start(const Case& now, Track& track, Finding& finding) {
 }
 
 void vote(const Case& now, const std::vector<const Finding*>& findings, Track& track) {
+  const auto is_as_slow = [&](const Finding* finding) {
+    return finding->culprit.kind == track.finding().culprit.kind && 2 * finding->slowness >= track.finding().slowness;
+  };
+  track.milder = std::ranges::any_of(findings, is_as_slow) ? 0 : std::min(track.milder, kLasting - 1) + 1;
   for (auto& [votes, name] : track.names) votes -= times(votes, kOne - kNameFade) / now.span;
   for (const Finding* finding : findings) {
     auto name = std::ranges::find(track.names, finding->culprit, [](const auto& n) { return n.second.culprit; });
@@ -76,11 +81,7 @@ void vote(const Case& now, const std::vector<const Finding*>& findings, Track& t
     // What is left of a fault that has ended may be a trifle in some other operator.
     const bool trifle = finding->op != name->second.op && finding->excess + finding->off_path < kAllowance;
     Finding latest = leads && !trifle ? *finding : name->second;
-    // Stops that have ceased do not explain the little slowness that is left.
-    const bool stops_ceased = name->second.cause == Cause::paused && !latest.is_fitful() &&
-                              latest.slowness < std::min(log_of(kGross), name->second.slowness / 3);
-    if (latest.cause == Cause::unknown && !latest.computes && !stops_ceased)
-      std::tie(latest.cause, latest.cause_part) = std::tie(name->second.cause, name->second.cause_part);
+    if (leads && !trifle) follow_cause(now, name->second, latest);
     discount_start(now, track, latest);
     *name = {name->first + finding->excess + finding->off_path, std::move(latest)};
   }
