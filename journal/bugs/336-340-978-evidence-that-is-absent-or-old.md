@@ -1,4 +1,4 @@
-# A machine is named on evidence that is absent or old (336, 340, 519, 978)
+# A machine is named on evidence that is absent or old (336, 340, 519, 967, 978, 979)
 
 **Found** by developers, which are models, in random jobs and a recording.
 
@@ -7,6 +7,8 @@
 | 336 | A whole stage hung, and the early answer named one of its workers. | Workers whose events were late counted as not hanging. | They are left out of the stage's size. | `accuracy_336_*` |
 | 340 | A restart was advised three windows after the fault. | A finding of another kind on the same worker renewed the test, under the old description. | No restart is advised once two windows, or a step, have shown under half of the slowness. | `accuracy_340_*` |
 | 978 | A noisy host was confirmed in the window in which an absent rank halted the job. | The halt counted as a loss under the lead. | A worker that only waited has lost the job nothing. | `accuracy_978_*` |
+| 967 | With the sink dead, a lone stage on 4.5% of the path drew advice to restart, in one run of a script on crowded cores. | It was credited with a halt that had begun long before. | A finding with so little of the path gets no loss from an earlier halt. That run was not replayed. | `SameWork.AHaltThatCameFirst*` |
+| 979 | Eight workers on several hosts hung together, and one was confirmed. | Their runs had to begin within 100 ms to count as one hang. | From four hosts on, they may be a usual run further apart. | `accuracy_979_*` |
 | 519 | `flink-sql-flat-out` had a lead in its sixth second, on a process that no path led through. | Only latency bore it out, whose range was not known yet. | Such a worker counts only from the job's seventh window. | the recording alone |
 
 Each showed its bug before the fix. **Cost:** a straggler off the path is named later if it begins in a job's first six seconds.

@@ -257,5 +257,26 @@ TEST(SameWork, ARestartIsNotFirstAdvisedAfterItsStageHasEnded) {
   }
 }
 
+// A lone stage on a twentieth of the path has all but been confirmed, in a job that has halted.
+TEST(SameWork, AHaltThatCameFirstConfirmsNoLaterSlowness) {
+  const Finding slow{.culprit{.kind = Trouble::slow_operator, .op = "read"},
+                     .evidence{"ns_per_record"},
+                     .excess = percent(5),
+                     .fresh = percent(5),
+                     .since_start = percent(5),
+                     .cost = kAlike};
+  const Observation seen{.lanes{PathFacts()}};
+  Past before;
+  before.claims = {Claim{.culprit = slow.culprit, .lost = kConfirmed - 1, .named = 2, .came_later = true}};
+  before.harm.holds = true;
+  for (const int seconds : {2, 30}) {
+    Verdict verdict;
+    verdict.findings = {slow};
+    verdict.symptom = {.harm = kOne, .strain = kOne, .halted{0}, .halted_for = seconds * kSecond};
+    confirm_findings(Case(seen, before), verdict);
+    EXPECT_EQ(verdict.findings.front().confirmed, seconds == 2);
+  }
+}
+
 }  // namespace
 }  // namespace holdup::analysis

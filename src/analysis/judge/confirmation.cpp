@@ -151,6 +151,12 @@ bool only_holds_a_backlog(const Verdict& verdict, const Finding& finding, const 
          !verdict.falls_behind && verdict.symptom.throughput >= kNotable;
 }
 
+// The job had halted before it was named, and it has next to none of the path.
+bool only_follows_a_halt(const Verdict& verdict, const Finding& finding, const Claim& claim) {
+  return claim.came_later && finding.evidence.in_thousandths() && finding.excess < kAllowance &&
+         !verdict.symptom.halted.empty() && verdict.symptom.halted_for > (claim.named + kRateSteps) * kWindowLength;
+}
+
 void note_if_passed(const Claim& claim, PassedLeads& passed) {
   if (claim.is_confirmed() || claim.slowness == 0 || claim.named == kLasting) return;
   passed = {std::min(passed.count + 1, kLasting), 0, std::max(passed.longest, claim.named),
@@ -194,8 +200,9 @@ void confirm_findings(const Case& now, Verdict& verdict) {
     std::erase_if(earlier, [&](const Claim& before) { return is_for(before, finding); });
     if (finding.has_shrunk() && is_only_scaled_down(verdict)) claim.lost = 0;
     if (!claim.is_confirmed()) {
-      claim.lost =
-          add_loss(claim.lost, only_holds_a_backlog(verdict, finding, claim) ? 0 : loss_under(now, verdict, finding));
+      const bool inherits =
+          only_holds_a_backlog(verdict, finding, claim) || only_follows_a_halt(verdict, finding, claim);
+      claim.lost = add_loss(claim.lost, inherits ? 0 : loss_under(now, verdict, finding));
       if (is_one_of_the_crowd(passed, claim)) claim.lost = std::min(claim.lost, kConfirmed - 1);
     }
     claim.pieces.resize(std::min(claim.pieces.size(), kPiecesInAClaim));
