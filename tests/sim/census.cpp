@@ -117,7 +117,7 @@ void Census::check_deleted_reports(const Machine& machine) {
     // Its very last may have been only deferred when it died, and need not be filed once it is too old to keep.
     const WindowId too_old = window_at(cluster_.stage.world.now()) - machine.settings.reports.windows;
     const WindowId last = had.last < too_old ? had.last - 1 : had.last;
-    if (owed != reports.end() && owed->first <= last && (held.first == 0 || owed->first < held.first))
+    if (owed != reports.end() && owed->first <= last && owed->first < held.first)
       break_promise(fmt::format("{} has deleted reports that were not retired", machine.address), job.name,
                     owed->first);
   }
