@@ -21,7 +21,7 @@ The same mistake was in the rule for stand-ins: once the new process had expired
 `Attend.AVouchIsOwedAgainIfItsBlocksEarlierUserIsStopped` had demanded one of these false reports, and now demands the listing.
 
 **Cost.** A coordinator that closes, or gets SIGTERM, and is restarted while its processes run on has 20 partial reports. A program that calls `coordinate` first and vouches for survivors afterwards, against the manual,
-has partial reports until those processes leave or open new job handles. Spark and Dask give each coordinator its own `run`, so they are not affected.
+has partial reports until those processes leave or open new job handles. By default Spark and Dask give each coordinator its own `run`, so they are not affected.
 
 **What is left.** A vouch that comes before `coordinate`, with the very same numbers, is still taken for a repeat: at once after a crash, and after 20 s following a close.
 `Coordinated.AVouchThatRepeatsAnEarlierOneMayStillMeanAnotherProcess` is an expected failure. Its statements are those of a correct failover, so listing it would make every job partial for good after one.

@@ -10,6 +10,7 @@
 #include "assembler/overlaps.hpp"
 #include "assembler/precedence.hpp"
 #include "assembler/stops.hpp"
+#include "assembler/table_bound.hpp"
 #include "base/assert.hpp"
 #include "segment/incarnation.hpp"
 #include "wire/placement.hpp"
@@ -47,6 +48,7 @@ Run& run_of(std::vector<Run>& runs, const wire::Launch& launch) {
 struct Showing {
   std::size_t run = 0;
   bool spoke = false, closed = false, departs = false, stopped = false;
+  bool was_known = false;        // to the last window
   bool closed_the_last = false;  // and so named every worker that had run by then
   bool has_segments = false, analysed = false;
   bool drops_out = false;                       // of its run, as it has expired or been replaced
@@ -104,6 +106,7 @@ class RollCall {
     for (std::size_t i = 0; i < runs().size(); ++i) {
       for (auto& [id, known] : runs()[i].sources) {
         showings_[id].run = i;
+        showings_[id].was_known = true;
         showings_[id].closed_the_last = known.heard_until == 0 && last_close == start_;
         if (known.heard_until == 0) known.heard_until = last_close;
       }
@@ -136,13 +139,38 @@ class RollCall {
     for (const Statement* statement : statements) {
       for (const auto& [id, time] : statement->deaths) note_death(id, time);
     }
+    note_execs();
+  }
+
+  // A source has ended if its process has since run another program.
+  void note_execs() {
+    const auto process_of = [](const wire::Whereabouts& each) { return std::tuple(each.machine, each.pid, each.born); };
+    std::multimap<decltype(process_of({})), Source*> silent;
+    for (std::vector<Run>* all : {&runs(), &result_.table.replaced}) {
+      for (Run& run : *all) {
+        for (auto& [id, known] : run.sources) {
+          const bool closed = showings_.contains(id) && showings_.at(id).closed;
+          if (!closed && known.whereabouts.machine != 0 && known.died_by == 0)
+            silent.emplace(process_of(known.whereabouts), &known);
+        }
+      }
+    }
+    for (const Statement& statement : fenced_.statements) {
+      for (auto [each, end] = silent.equal_range(process_of(statement.whereabouts)); each != end; ++each) {
+        Source& known = *each->second;
+        if (known.began < statement.began && known.whereabouts.image != statement.whereabouts.image)
+          note_death(known, statement.began);
+      }
+    }
   }
 
   void note_death(SourceId id, Nanos time) {
     Run* run = showings_.contains(id) ? &runs()[showings_.at(id).run] : among_replaced(id);
-    if (run == nullptr) return;
-    Nanos& died_by = run->sources.at(id).died_by;
-    died_by = died_by == 0 ? time : std::min(died_by, time);
+    if (run != nullptr) note_death(run->sources.at(id), time);
+  }
+
+  static void note_death(Source& known, Nanos time) {
+    known.died_by = known.died_by == 0 ? time : std::min(known.died_by, time);
   }
 
   Run* among_replaced(SourceId id) {
@@ -280,7 +308,10 @@ class RollCall {
       const bool was_unstated = source(statement.source).unstated.erase(life.worker) > 0;
       if (!was_unstated && std::binary_search(workers.begin(), workers.begin() + known, life.worker)) continue;
       workers.push_back(life.worker);
-      const WindowId from = statement.unacknowledged_from;
+      WindowId from = statement.unacknowledged_from;
+      // An earlier hello may have told of the lost windows before the source knew of this worker.
+      if (showings_.at(statement.source).was_known && life.state == LifeState::running && life.first_window() > 0)
+        from = std::min(from, life.first_window());
       // Any statement but a goodbye may be followed by another life that is lost too.
       const bool was_over =
           statement.kind == Statement::Kind::goodbye && life.was_lived() && life.until < window_start(from);
@@ -382,6 +413,10 @@ class RollCall {
     LatestLife& latest = run.lives.try_emplace(worker, life).first->second;
     const bool is_stated = latest.source == origin.source && latest.state == LifeState::running;
     if (!is_stated && life.until > latest.until) latest = life;
+    // A segment with no end outlasts an end in its own slice.
+    const bool has_ended = latest.source == origin.source && latest.state == LifeState::ended;
+    if (has_ended && life.state == LifeState::running && latest.until < life.until + kSliceLength)
+      latest = {origin.source, LifeState::running, latest.until, latest.until};
   }
 
   // Two sources may have drawn the same number for their process. The worker is listed, whichever is chosen.
@@ -775,6 +810,7 @@ class RollCall {
         runs().erase(runs().begin() + static_cast<std::ptrdiff_t>(i));
     }
     current_ = 0;
+    expired_.merge(bound_workers(runs()));
     std::erase_if(result_.table.departed, [&](const auto& entry) { return entry.second <= fenced_.window; });
   }
 

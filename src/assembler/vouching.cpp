@@ -22,7 +22,7 @@ constexpr std::size_t kSpentVouchesKept = 1024;
 constexpr std::size_t kVouchesKept = kMaxWorkers + 3 * kSpentVouchesKept;
 constexpr std::size_t kVouchesKeptAside = 512;
 
-auto order_made(const wire::Vouch& vouch) { return std::tuple(vouch.began, vouch.serial); }
+auto order_made(const wire::Vouch& vouch) { return std::tuple(vouch.began, vouch.serial, vouch.coordinated_from); }
 
 WorkerId first_worker(const Vouched& vouched) { return vouched.vouch.first; }
 
@@ -33,9 +33,8 @@ Nanos end_of(const Vouched& vouched) {
 }
 
 // Rule 4.
-bool was_earlier_user(const Vouched& vouched, Nanos left) {
-  const wire::Vouch& vouch = vouched.vouch;
-  return left != 0 && left < vouched.sure_from && !(vouch.is_dismissed() && vouch.until - kDismissesWithin <= left);
+bool was_earlier_user(const Vouched& vouched, const wire::Vouch* dismissed, Nanos left) {
+  return left < vouched.sure_from && (dismissed == nullptr || left < dismissed->until - kDismissesWithin);
 }
 
 bool is_released(const Vouched* vouched) { return vouched->vouch.released; }
@@ -45,7 +44,9 @@ Nanos end_of_doubt(const std::vector<const Vouched*>& earlier, const wire::Vouch
   Nanos end = 0;
   for (const Vouched* each : earlier) {
     const bool is_same_block = each->vouch.first == vouch.first && each->vouch.count == vouch.count;
-    if (!is_same_block || each->vouch.began < vouch.coordinated_from) return kStillStands;
+    const bool had_ended = std::max(end_of(*each), each->vouch.began + wire::kClockError) <= vouch.began;
+    const bool was_unknown = each->vouch.began < vouch.coordinated_from || (vouch.coordinated_from != 0 && had_ended);
+    if (!is_same_block || was_unknown) return kStillStands;
     end = std::max(end, each->doubted_until);
   }
   const bool was_released = !earlier.empty() && is_released(earlier.back()) && end_of(*earlier.back()) <= vouch.began;
@@ -170,8 +171,10 @@ void Vouching::match(std::vector<Vouched>& vouches, Handle handle, Nanos left, W
     const bool had_left = left != 0 && left <= vouch.began && !(is_first && coordinated_ && left >= start_);
     const bool fits = !had_left && vouch.began < dismissed_at &&
                       !belongs_to_next(places, place, opened, left == 0 ? kStillStands : left);
-    const bool was_there = !is_first && opened < vouch.began - wire::kClockError;
-    const bool is_likelier = is_new && (!was_there || each.doubted_until != 0) && opened < each.sure_from;
+    const Nanos arrived = earlier.empty() ? opened : std::min(opened, earlier.front()->opened);
+    const bool was_there = !is_first && arrived < vouch.began - wire::kClockError;
+    const bool is_likelier = is_new && (!was_there || each.doubted_until != 0) && opened < each.sure_from &&
+                             (!vouch.is_dismissed() || opened < vouch.until);
     if (fits && (each.process.source == 0 || is_likelier)) {
       each.process = handle;
       each.opened = opened;
@@ -182,7 +185,7 @@ void Vouching::match(std::vector<Vouched>& vouches, Handle handle, Nanos left, W
     if (!each.process.is(handle)) {
       each.has_stand_in |= fits && !each.answered && (earlier.empty() || !was_there);
       each.answered |= fits && left != 0 && opened >= vouch.began;
-    } else if (was_earlier_user(each, left)) {
+    } else if (left != 0 && was_earlier_user(each, dismissal_of(each), left)) {
       each.process = {};
       each.answered = false;
       each.doubted_until = 0;
@@ -242,8 +245,18 @@ const wire::Vouch* Vouching::dismissal_of(const Vouched& vouched) const {
 const wire::Vouch* Vouching::dismissal_of(Handle handle, WorkerId worker) const {
   std::vector<std::size_t> places = in_force(worker);
   const auto is_anothers = [&](std::size_t place) { return !all_[place].process.is(handle); };
-  const auto was_over = [&](std::size_t place) { return end_of(all_[place]) <= handle.began; };
-  std::ranges::all_of(places, is_anothers) ? std::erase_if(places, was_over) : std::erase_if(places, is_anothers);
+  Nanos dismissed_at = kStillStands;  // rule 3, for a process that has been silent since its vouch
+  for (const std::size_t place : places) {
+    const wire::Vouch& vouch = all_[place].vouch;
+    if (all_[place].process.source == 0 && vouch.is_dismissed() && !vouch.released &&
+        handle.began < vouch.until - wire::kClockError)
+      dismissed_at = std::min(dismissed_at, vouch.until);
+  }
+  const auto is_untimely = [&](std::size_t place) {
+    return end_of(all_[place]) <= handle.began ||
+           (all_[place].vouch.began >= dismissed_at && end_of(all_[place]) > dismissed_at);
+  };
+  std::ranges::all_of(places, is_anothers) ? std::erase_if(places, is_untimely) : std::erase_if(places, is_anothers);
   const auto stands = [this](std::size_t place) { return end_of(all_[place]) == kStillStands; };
   if (places.empty() || std::ranges::any_of(places, stands)) return nullptr;
   return dismissal_of(all_[std::ranges::max(places, {}, [this](std::size_t place) {

@@ -12,7 +12,7 @@ std::optional<Statement> Will::stop(Nanos ended_at) const {
   LastWords words;
   std::memcpy(&words, blobs.front().view().data(), sizeof words);
   if (words.mark != LastWords().mark) return std::nullopt;
-  if (words.polled.front().revents != POLLIN && words.exits_as_stopped == 0) return std::nullopt;
+  if (words.polled.front().revents != POLLIN && words.exits_as_stopped == 0 && words.raises == 0) return std::nullopt;
   std::set<WorkerId> opened;
   for (const auto& [worker, second] : words.openings) {
     if (second != 0 && words.second - second <= kNewsForSeconds) opened.insert(worker);

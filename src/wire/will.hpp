@@ -27,7 +27,8 @@ struct LastWords {
   std::array<pollfd, 2> polled{};  // SIGTERM, and the end of the watch. The kernel sets their `revents`
   std::uint32_t second = 1;        // a count of seconds, which dates what follows
   std::uint32_t lost_in = 0;       // the last second in which it dismissed a process as lost
-  std::uint16_t exits_as_stopped = 0, has_vouched = 0;
+  std::uint8_t exits_as_stopped = 0, has_vouched = 0;
+  std::uint16_t raises = 0;            // how often the process has just sent itself a SIGTERM that will kill it
   std::uint32_t mark = 0x7321'F00D;    // shows that the connection ended with a whole copy
   std::array<Opening, 12> openings{};  // the latest, of which the cluster may not have heard
 };

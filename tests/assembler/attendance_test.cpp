@@ -104,6 +104,15 @@ TEST_F(Attend, AStopListsAllItsSourcesWorkersOnceAndThenThoseThatHadNotEnded) {
   EXPECT_THAT(at(9).spec.terminated, ElementsAre(0, 3, 4));
 }
 
+TEST_F(Attend, AStopTerminatesAWorkerThatWasReopenedInTheSliceOfItsStatedEnd) {
+  stop(add({"a", 1}, {{0, 12, 12}, {0, 12}}, kForEver, 13), 13);
+  tampers[1] = [stops = tampers[1]](FencedWindow& fenced) {  // the hello was made between the two lives
+    fenced.statements.front().lives = {{0, LifeState::ended, time_at(12), time_at(12) + kMillisecond}};
+    stops(fenced);
+  };
+  EXPECT_THAT(at(2).spec.terminated, ElementsAre(0));
+}
+
 TEST_F(Attend, AStopExplainsTheWindowWhoseWatermarkItTookWithIt) {
   add({}, {{0}});
   stop(add({}, {{7}}, kForEver, 19), 20, {{8}});
@@ -173,6 +182,52 @@ TEST_F(Attend, VouchesThatComeAndGoByTheThousandLeaveTheTableSmallAndTheReportsP
   EXPECT_LT(pack(at(11).table).size(), 2 * kMiB);
   EXPECT_FALSE(is_complete(30));
   EXPECT_TRUE(is_complete(80));
+}
+
+TEST_F(Attend, SoDoSourcesThatFallSilentWithWorkersByTheThousand) {
+  constexpr int kSources = 12;
+  for (int id = 0; id <= kSources; ++id) add({}, {{static_cast<WorkerId>(id)}});
+  for (int turn = 1; turn <= kSources; ++turn) {
+    wire::Statement hello = sources[turn].state(Kind::hello, turn, turn * kSlicesPerWindow, turn);
+    for (WorkerId i = 0; i < kMaxWorkers; ++i)
+      hello.lives.emplace_back(hello.lives.front()).worker = turn * kMaxWorkers + i;
+    file(turn, hello);
+    lose(sources[turn].id, turn, 80);
+  }
+  EXPECT_LT(pack(at(kSources).table).size(), 2 * kMiB);
+  const analysis::WindowSpec& spec = at(kSources + 1).spec;
+  for (WorkerId first = 1; first <= kSources; ++first)
+    EXPECT_EQ(std::ranges::count(spec.silent, first) + std::ranges::count(spec.refused, first), 1) << first;
+  const auto announces_it = [](const Attendance& each) {
+    return std::ranges::binary_search(each.spec.expired, kMaxWorkers);
+  };
+  EXPECT_EQ(std::ranges::count_if(results, announces_it), 1);
+}
+
+TEST_F(Attend, AProcessThatRunsAnotherProgramHasEndedItsEarlierSources) {
+  const wire::Whereabouts before{1, 10, 500, 1};
+  for (const auto& [after, has_ended] : {std::pair(wire::Whereabouts{1, 10, 500, 2}, true),
+                                         {before, false},
+                                         {{1, 10, 501, 2}, false},
+                                         {{2, 10, 500, 2}, false}}) {
+    sources.clear();
+    results.clear();
+    lose(add({"a", 1}, {{0}}), 1, 5);
+    add({"a", 1}, {{0, 15}});
+    tampers[0] = tampers[1] = [&, after = after](FencedWindow& fenced) {
+      for (wire::Statement& each : fenced.statements) each.whereabouts = each.source == 1 ? before : after;
+    };
+    EXPECT_EQ(is_complete(3), has_ended);
+  }
+}
+
+TEST_F(Attend, AWorkerThatOnlyASecondLateHelloNamesWasMissed) {
+  lose(add({}, {{0}, {1, 25}}), 1, 4);
+  wire::Statement hello = sources.back().state(Kind::hello, 4, 41, 4);  // the first has told of the lost windows
+  hello.lives.back().earlier_windows = 0;
+  file(4, hello);
+  EXPECT_THAT(at(4).spec.missed, ElementsAre(1));
+  EXPECT_EQ(at(4).spec.missed_from, kFirstWindow + 2);
 }
 
 TEST_F(Attend, ASteadyJobDoesNotChangeItsTable) {

@@ -1,6 +1,7 @@
 // Programs that fork, exit and close at awkward moments, with TLS and host names.
 #include <gmock/gmock.h>
 #include <netdb.h>
+#include <netinet/tcp.h>
 #include <openssl/ssl.h>
 #include <sys/eventfd.h>
 #include <sys/wait.h>
@@ -260,14 +261,24 @@ struct Stopping : Program {
       return cluster.wills >= wills;
     });
   }
-  int status_after_signal(int number) {
+  static bool has_left_both_wills() {
+    const auto is_corked = [](const auto& entry) {
+      int corked = 0;
+      socklen_t size = sizeof corked;
+      return getsockopt(std::stoi(entry.path().filename()), IPPROTO_TCP, TCP_CORK, &corked, &size) == 0 && corked != 0;
+    };
+    return std::ranges::count_if(std::filesystem::directory_iterator("/proc/self/fd"), is_corked) == 2;
+  }
+  // The library does not see this call, as it does not see another process's.
+  static int send_to_process(int number) { return sigqueue(getpid(), number, {}); }
+  int status_after_signal(int number, int (*send)(int) = raise) {
     const auto die = [&](holdup_job* job) {
-      eventually(has_watcher);
+      eventually(has_left_both_wills);
       holdup_output(busy);  // which is delivered no sooner than the other workers' ends
       eventually([job] { return counters_of(job).buffered == 0; });
-      kill(getpid(), number);
+      send(number);
     };
-    return status_after(die, 1);
+    return status_after(die, 2);
   }
   // What the peers' own rule makes of all that they have been sent.
   std::map<WorkerId, cluster::LatestLife> lives() const {
@@ -306,9 +317,15 @@ TEST_F(Stopping, BySigtermIsStatedAndStillKills) {
   EXPECT_EQ(lives().at(1).state, kEnded);
 }
 
+TEST_F(Stopping, BySigtermToTheWholeProcessIsStatedToo) {
+  EXPECT_EQ(status_after_signal(SIGTERM, send_to_process), SIGTERM);
+  EXPECT_EQ(lives().at(0).state, kTerminated);
+  EXPECT_EQ(lives().at(1).state, kEnded);
+}
+
 TEST_F(Stopping, ByAnotherSignalIsNotStated) {
   EXPECT_EQ(status_after_signal(SIGKILL), SIGKILL);
-  EXPECT_GE(cluster.wills, 1);
+  EXPECT_EQ(cluster.wills, 2);
   EXPECT_EQ(lives().at(0).state, wire::LifeState::running);
 }
 

@@ -46,7 +46,7 @@ def listed_from_now(cluster: Cluster, job: str) -> list[Json]:
 
 @pytest.mark.parametrize(
     "case",
-    ["pipeline", "forking", "coroutine", "look-around", "subreaper", "no-files"]
+    ["pipeline", "forking", "coroutine", "look-around", "subreaper", "no-files", "raise-again", "kill-again"]
     + ["exit", "exit-with-statics", "exit-with-one-arena", "exit-after-close"],
 )
 def test_a_stop_is_the_same_and_is_no_crash(shared_cluster: Cluster, program: Path, case: str) -> None:
@@ -146,7 +146,15 @@ def test_stops_are_told_though_a_peer_stalls_with_them(cluster: Cluster, program
         assert cluster.wait_for_report(name, lambda report: report["window"] > now)["missing"][0].get("terminated")
 
 
-@pytest.mark.xfail(strict=True, reason="no other thread can see a signal that is sent to one thread")
+def test_a_stop_just_after_a_sigterm_that_was_handled_is_no_crash(shared_cluster: Cluster) -> None:
+    """The first signal stays pending for a moment, as it does on busy cores."""
+    mask = "signal.pthread_sigmask(signal.SIG_{}, [signal.SIGTERM])".format
+    action = "signal.signal(signal.SIGTERM, {})".format
+    handled = [action("lambda *_: None"), mask("BLOCK"), STOP, "time.sleep(0.01)", mask("UNBLOCK")]
+    launched(shared_cluster, "handled", "; ".join([*handled, action("signal.SIG_DFL"), STOP]), [])
+    assert listed_from_now(shared_cluster, "handled")[0].get("terminated")
+
+
 def test_a_sigterm_that_the_job_raises_itself_is_no_crash(shared_cluster: Cluster) -> None:
     launched(shared_cluster, "raised", "signal.raise_signal(signal.SIGTERM)", [])
     assert listed_from_now(shared_cluster, "raised")[0].get("terminated")
@@ -174,6 +182,11 @@ def test_a_crash_while_sigterm_stays_blocked_is_a_crash(shared_cluster: Cluster)
     block = "signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])"
     launched(shared_cluster, "blocked", f"{block}; {STOP}; time.sleep(1); os.kill(os.getpid(), signal.SIGKILL)", [])
     assert listed_from_now(shared_cluster, "blocked") == [{"worker": 0, "reason": "silent"}]
+
+
+def test_so_is_one_long_after_a_raise(shared_cluster: Cluster, program: Path) -> None:
+    assert stop([program, "raise-and-crash", "unraised"], shared_cluster.environment)[0] == -signal.SIGKILL
+    assert listed_from_now(shared_cluster, "unraised") == [{"worker": 0, "reason": "silent"}]
 
 
 def test_a_kill_is_a_crash(shared_cluster: Cluster, program: Path) -> None:

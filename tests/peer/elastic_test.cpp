@@ -504,6 +504,77 @@ TEST_F(Coordinated, AVouchInDoubtIsWaitedForAtFirstAndTheEarlierUserNeverStandsI
   EXPECT_TRUE(report(90).lists(10));
 }
 
+TEST_F(Coordinated, AVouchDoesNotPassToAProcessThatStartsAfterItsDismissal) {
+  at(1.3);
+  driver.finish();
+  at(2.3);
+  Source& successor = launch(run, {0});
+  successor.vouch(10, 10);
+  successor.coordinate();
+  at(3.5);
+  kill(executor);
+  successor.dismiss(10, Dismissal::stopped);
+  at(5.5);
+  Source& next = launch(run, {12});
+  at(7.5);
+  cut_off(next);
+  EXPECT_TRUE(report(9).lists(12));
+}
+
+TEST_F(Coordinated, AProcessThatWasSilentSinceItsVouchIsDismissedThoughItsBlockIsReused) {
+  at(0.5);
+  Source& early = launch(run, {21});
+  at(1.1);
+  driver.vouch(20, 10);
+  kill(early);
+  at(1.3);
+  driver.dismiss(20, Dismissal::stopped);
+  at(1.6);
+  driver.vouch(20, 10);
+  EXPECT_THAT(report(1).terminated, testing::Contains(21));
+}
+
+TEST_F(Coordinated, TheEarlierUserDoesNotEndADoubtByOpeningAWorker) {
+  at(1.5);
+  kill(driver);
+  Source& successor = launch(run, {0});
+  successor.coordinate();
+  at(3.5);
+  successor.vouch(15, 10);
+  at(3.7);
+  executor.open(16);
+  EXPECT_TRUE(report(6).lists(15));
+}
+
+TEST_F(Coordinated, AStandbysVouchAfterTheFirstCoordinatorsDeathIsInDoubt) {
+  Source& standby = launch(run, {1});
+  standby.coordinate();
+  at(0.5);
+  driver.vouch(20, 10);
+  launch(run, {20});
+  at(2.5);
+  kill(driver);
+  at(4.5);
+  standby.vouch(20, 10);
+  EXPECT_TRUE(report(6).lists(20));
+}
+
+TEST_F(Coordinated, AProcessMayFinishAfterOneCoordinatorClosedAndTheNextCrashed) {
+  Source* last = &driver;
+  for (const double time : {1.5, 4.5}) {
+    at(time);
+    last == &driver ? last->finish() : kill(*last);
+    at(time + 0.3);
+    last = &launch(run, {0});
+    last->vouch(10, 10);
+    last->coordinate();
+  }
+  at(12.5);
+  executor.finish();
+  last->dismiss(10, Dismissal::stopped);
+  for (int window = 12; window <= 16; ++window) EXPECT_FALSE(report(window).lists(10)) << window;
+}
+
 // Every statement is as in the next story, until the executor finishes there.
 TEST_F(Coordinated, AVouchThatRepeatsAnEarlierOneMayStillMeanAnotherProcess) {
   at(1.5);

@@ -114,7 +114,12 @@ bool Tenancy::is_plainly_meant(const Tenant& tenant, const History::Vouch& vouch
     if (was_sent_away(other) && there->opened < other.until && other.until <= vouch.began) return false;
     const bool left_soon =
         tenant.left < vouch.began + (other.released ? kLingersAfterItsCoordinator : kDismissedWithin);
-    if (tenant.opened >= vouch.began) continue;
+    if (std::min(tenant.opened, there->opened) >= vouch.began) continue;
+    const bool had_ended =
+        (other.released && other.until <= vouch.began) || !was_told(other, vouch.began, window_at(vouch.began));
+    if (had_ended && other.coordinator != vouch.coordinator &&
+        std::max(vouch.coordinator->coordinated_from, other.began) < vouch.began)
+      return false;
     const bool may_be_stopping = other.released && window_start(window) < vouch.began + kLingersAfterItsCoordinator;
     const bool was_its_user = !was_sent_away(other) || there->opened < other.until;
     if (left_soon || may_be_stopping || (was_its_user && !can_repeat(vouch, other, -kClocksAgreeWithin))) return false;

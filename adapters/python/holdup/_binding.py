@@ -8,6 +8,7 @@ import enum
 import errno
 import functools
 import os
+import signal
 import sys
 import threading
 from collections.abc import Callable, Sequence
@@ -149,6 +150,21 @@ def _close_jobs_at_os_exit() -> None:
             os_exit(status)
 
     os._exit = close_and_exit
+
+
+@functools.cache
+def _tell_of_raised_stops() -> None:
+    """The library sees a SIGTERM that is sent to one thread only if its own `raise` sends it."""
+    raise_signal, tell_and_raise = signal.raise_signal, load()["raise"]
+
+    @functools.wraps(raise_signal)
+    def raise_through_library(*arguments: Any) -> None:
+        if arguments == (signal.SIGTERM,) and signal.getsignal(signal.SIGTERM) is signal.SIG_DFL:
+            tell_and_raise(signal.SIGTERM.value)
+        else:
+            raise_signal(*arguments)
+
+    signal.raise_signal = raise_through_library
 
 
 class _Handle:
@@ -398,6 +414,8 @@ class Job:
         options.paced_from_ns, options.quiet = paced_from_ns, quiet
         self._owned = _Handle(None if turned_off else self._open(options))
         self._handle = self._owned.for_use
+        if self._handle:
+            _tell_of_raised_stops()
         if self._handle and _is_child_of_multiprocessing():
             _open_jobs.add(self)
             _close_jobs_at_os_exit()

@@ -24,6 +24,7 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr std::chrono::seconds kLongestForkWait{2};
+constexpr std::chrono::milliseconds kLongestRaiseWait{1};
 constexpr int kTerminatedStatus = 128 + SIGTERM;
 constexpr std::size_t kThreadsAfterName = 17;  // a place in /proc/self/stat
 
@@ -177,6 +178,12 @@ bool put_off_for_exit_status(ExitAction action) {
   if (awaiting_count == 0) on_exit(note_exit, nullptr);
   if (awaiting_count < awaiting_status.size()) awaiting_status[awaiting_count++] = action;
   return true;
+}
+
+void note_raised_sigterm() {
+  with_open_jobs(Clock::now() + kLongestRaiseWait, [](const std::set<Job*>& jobs) {
+    for (Job* job : jobs) job->tripwire().note_raise();
+  });
 }
 
 // A look-up's thread inherits its shipper's name.

@@ -51,6 +51,9 @@ struct ExitAction {
 // then tells its status. In those this returns true, and `action` is called as soon as the status is known.
 bool put_off_for_exit_status(ExitAction action);
 
+// The process is about to send itself SIGTERM. This is safe in a signal's handler.
+void note_raised_sigterm();
+
 // Whether main has called pthread_exit, and every other thread of the program's own has finished.
 bool only_shippers_are_left();
 inline constexpr const char* kShipperName = "holdup-shipper";

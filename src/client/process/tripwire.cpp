@@ -2,6 +2,7 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
@@ -19,6 +20,8 @@ namespace {
 constexpr Nanos kRenewWordsAfter = 70 * kMillisecond;  // so in every slice, at the least
 constexpr Nanos kWillTimeout = 8 * kSecond, kLeaveWillAgainAfter = 500 * kMillisecond;
 constexpr int kBriefBlockMs = 100;
+// On busy cores, a thread may need so long to take a signal. A process that survives for longer has blocked it.
+constexpr Nanos kDeliveryTakes = 500 * kMillisecond;
 
 sigset_t only_signal(int number) {
   sigset_t one;
@@ -72,6 +75,17 @@ void Tripwire::note_stop() {
   if (words_ != nullptr) std::atomic_ref(words_->exits_as_stopped).store(1);
 }
 
+void Tripwire::note_raise() {
+  if (words_ != nullptr && getpid() == process_ && sigterm_has_default_action()) ++std::atomic_ref(words_->raises);
+}
+
+void Tripwire::forget_old_raises(Nanos now) {
+  const std::atomic_ref raises(words_->raises);
+  std::uint16_t count = raises;
+  if (std::exchange(raises_seen_, count) != count) raise_seen_at_ = now;
+  if (now - raise_seen_at_ > kDeliveryTakes && raises.compare_exchange_strong(count, 0)) raises_seen_ = 0;
+}
+
 void Tripwire::leave_to_parent() {
   for (Line& line : lines_) line.socket = Descriptor();
 }
@@ -80,6 +94,7 @@ void Tripwire::renew(Courier& courier) {
   if (words_ == nullptr) return;
   const Nanos now = runtime_.loop().now();
   std::atomic_ref(words_->second).store(1 + (now - began_) / kSecond);
+  forget_old_raises(now);
   for (Line& line : lines_) {
     if (line.dialling || now < line.due) continue;
     if (line.socket) renew(line, courier);
@@ -132,15 +147,18 @@ bool Tripwire::start_watcher() try {
   const sigset_t sigterm = only_signal(SIGTERM);
   Descriptor signals(signalfd(-1, &sigterm, SFD_CLOEXEC));
   dismissal_ = Descriptor(eventfd(0, EFD_CLOEXEC));
-  if (!signals || !dismissal_) return false;
-  words_->polled = {{{signals.number(), POLLIN, 0}, {dismissal_.number(), POLLIN, 0}}};
+  Descriptor arrivals(epoll_create1(EPOLL_CLOEXEC));  // so that the thread can sleep while a signal is pending
+  epoll_event edge{.events = EPOLLIN | EPOLLET};
+  if (!dismissal_ || epoll_ctl(arrivals.number(), EPOLL_CTL_ADD, signals.number(), &edge) != 0) return false;
+  words_->polled = {{{arrivals.number(), POLLIN, 0}, {dismissal_.number(), POLLIN, 0}}};
   std::promise<void> starting;
   const std::future<void> started = starting.get_future();
-  watcher_ = std::thread([this, kept = std::move(signals), starting = std::move(starting)]() mutable {
-    pthread_setname_np(pthread_self(), kWatcherName);
-    starting.set_value();
-    watch();
-  });
+  watcher_ = std::thread(
+      [this, signals = std::move(signals), kept = std::move(arrivals), starting = std::move(starting)]() mutable {
+        pthread_setname_np(pthread_self(), kWatcherName);
+        starting.set_value();
+        watch(signals.number());
+      });
   started.wait();
   return true;
 } catch (const std::system_error&) {  // the process may have no more threads
@@ -149,13 +167,24 @@ bool Tripwire::start_watcher() try {
 
 // If the process survives the signal, the job handles it or has blocked it. It may yet crash, so the note goes. But the
 // C library blocks all signals for a moment as it starts a process or a thread, and the death then follows.
-void Tripwire::watch() {
-  auto& [sigterm, dismissal] = words_->polled;
+// A handler may restore the default action and send the signal again, so the watch goes on while the first is pending.
+void Tripwire::watch(int signals) {
+  using Clock = std::chrono::steady_clock;
+  pollfd &sigterm = words_->polled.front(), &dismissal = words_->polled.back();
+  pollfd pending{signals, POLLIN, 0};
+  const auto is_pending = [&] { return dismissal.revents == 0 && poll(&pending, 1, 0) > 0; };
   while (dismissal.revents == 0) {
     if (poll(words_->polled.data(), words_->polled.size(), -1) < 0 && errno != EINTR) return;
+    const auto blocked_from = Clock::now() + std::chrono::nanoseconds(kDeliveryTakes);
+    for (epoll_event arrival{}; !sigterm_has_default_action() && Clock::now() < blocked_from;) {
+      sigterm.revents = 0;
+      epoll_wait(sigterm.fd, &arrival, 1, 0);
+      if (!is_pending()) break;
+      poll(words_->polled.data(), words_->polled.size(), kBriefBlockMs);
+    }
     if (sigterm.revents != 0 && sigterm_has_default_action()) poll(&dismissal, 1, kBriefBlockMs);
     sigterm.revents = 0;
-    for (pollfd pending = sigterm; dismissal.revents == 0 && poll(&pending, 1, 0) > 0;)
+    while (is_pending() && (sigterm_has_default_action() || Clock::now() >= blocked_from))
       poll(&dismissal, 1, kBriefBlockMs);
   }
 }

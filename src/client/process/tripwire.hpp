@@ -11,6 +11,8 @@
 // crash, and nothing else changes.
 #pragma once
 
+#include <unistd.h>
+
 #include <atomic>
 #include <thread>
 
@@ -33,6 +35,9 @@ class Tripwire {
   void note_loss();
   // The process exits with the status of a stop, and the shipper may be unable to say so.
   void note_stop();
+  // The process is about to send itself SIGTERM. The watcher cannot see a signal to another thread, and may miss one
+  // that was sent while it was blocked, as it is in its own handler.
+  void note_raise();
   // In a child of fork, which would otherwise keep the connections open after its parent's death.
   void leave_to_parent();
 
@@ -56,7 +61,8 @@ class Tripwire {
   void disarm(Line& line);
   bool queue_words(const Line& line);
   bool start_watcher();
-  void watch();
+  void watch(int signals);
+  void forget_old_raises(Nanos now);
 
   wire::Runtime& runtime_;
   const std::string job_;
@@ -66,6 +72,9 @@ class Tripwire {
   std::thread watcher_;
   std::array<Line, 2> lines_;  // so that a stop is told though one peer fails
   const Nanos began_;
+  const pid_t process_ = getpid();  // a child may share the words
+  std::uint16_t raises_seen_ = 0;
+  Nanos raise_seen_at_ = 0;
 };
 
 }  // namespace holdup::client

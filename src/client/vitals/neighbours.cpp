@@ -1,5 +1,7 @@
 #include "client/vitals/neighbours.hpp"
 
+#include <sys/auxv.h>
+
 #include <fstream>
 #include <string>
 
@@ -19,7 +21,14 @@ wire::Whereabouts own_whereabouts() {
   if (ids.empty() || boot.empty()) return {};
   // Machines that were restored from one snapshot share their boot's id.
   std::ifstream("/proc/sys/kernel/hostname") >> host;
-  return {hash(boot + ids + host), getpid()};
+  constexpr std::size_t kStartAfterName = 19;  // a place in /proc/self/stat
+  std::string stat;
+  std::getline(std::ifstream("/proc/self/stat"), stat, '\0');
+  const auto born =
+      static_cast<std::uint16_t>(number_at(stat.substr(stat.rfind(')') + 1), kStartAfterName).value_or(0));
+  // The kernel chooses this address at each exec, and every copy of the library in the process finds the same one.
+  return {hash(boot + ids + host), getpid(), born,
+          static_cast<std::uint16_t>(hash(std::to_string(getauxval(AT_RANDOM))))};
 }
 
 bool has_exited(std::int32_t pid) {

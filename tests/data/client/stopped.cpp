@@ -72,6 +72,16 @@ void exit_inside_allocator(int number) {
   std::exit(128 + number);
 }
 
+void raise_again(int number) {
+  std::signal(number, SIG_DFL);
+  std::raise(number);
+}
+
+void kill_again(int number) {
+  std::signal(number, SIG_DFL);
+  kill(getpid(), number);
+}
+
 // Its stack ends in a dummy return address, as those of coroutine libraries do.
 void end_in_coroutine() {
   static std::jmp_buf scheduler;
@@ -110,6 +120,10 @@ int main(int, char** arguments) {
   job_name = arguments[2];
   std::setvbuf(stdout, nullptr, _IONBF, 0);
   if (which.starts_with("exit")) std::signal(SIGTERM, exit_inside_allocator);
+  if (which == "raise-again") std::signal(SIGTERM, raise_again);
+  if (which == "kill-again") std::signal(SIGTERM, kill_again);
+  if (which == "raise-and-crash")
+    std::signal(SIGTERM, [](int number) { raise_again(number), sleep(3), std::raise(SIGKILL); });
   if (which == "exit-with-one-arena") {
     std::signal(SIGTERM, [](int number) { allocator_is_locked_for_all = true, exit_inside_allocator(number); });
   }
