@@ -35,7 +35,7 @@ def test_a_follower_outlasts_an_outage_before_the_first_job(cluster: Cluster) ->
     time.sleep(2)
     for peer in cluster.peers:
         peer.kill()
-    time.sleep(1)
+    time.sleep(8)
     for peer in cluster.peers:
         peer.restart()
     cluster.start("synth", *TINY_JOB)

@@ -311,7 +311,7 @@ class Upkeep {
     stage_.tell("all peers are restored");
     backups.ledger.observer = nullptr;
     stage_.ledger = backups.ledger;
-    stage_.ledger.mark_restored();
+    if (random_.one_in(2)) stage_.ledger.mark_restored();  // disk images leave no mark
     is_restored_ = true;
     std::map<std::string, WindowId> earliest, latest;
     for (Machine* machine : cluster_.members()) {
