@@ -7,7 +7,7 @@ from __future__ import annotations
 
 import itertools
 from collections import UserDict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import torch
@@ -38,15 +38,28 @@ def elements_of(tensor: Any) -> int:
     return size if isinstance(size, int) else 0
 
 
-def count_records(inputs: Any, depth: int = 0) -> int:
-    """The tokens, pixels or rows of the first tensor among a model's inputs. Unlike samples, those measure work."""
+def count_records(inputs: Any) -> int:
+    """Those of the first tensor with several dimensions, or of a longer vector before it, as a vector may be labels."""
+    records = 0
+    for tensor in _tensors_in(inputs):
+        records = max(records, own := _records_of(tensor))
+        if own and torch.Tensor.dim(tensor) > 1:
+            break
+    return records
+
+
+def _tensors_in(inputs: Any, depth: int = 0) -> Iterator[Any]:
     if is_tensor(inputs):
-        if not (size := elements_of(inputs)) or not (dimensions := torch.Tensor.dim(inputs)):
-            return 0
-        if not torch.is_floating_point(inputs) or torch.Tensor.is_nested.__get__(inputs) or dimensions == 1:
-            return size
-        return size // int(torch.Tensor.size(inputs)[1 if dimensions > 3 else -1])
-    for each in itertools.islice(items_of(inputs), _WIDEST_INPUT if depth < _DEEPEST_INPUT else 0):
-        if records := count_records(each, depth + 1):
-            return records
-    return 0
+        yield inputs
+    elif depth < _DEEPEST_INPUT:
+        for each in itertools.islice(items_of(inputs), _WIDEST_INPUT):
+            yield from _tensors_in(each, depth + 1)
+
+
+def _records_of(tensor: Any) -> int:
+    """Its tokens, pixels or rows. Unlike samples, those measure work."""
+    if not (size := elements_of(tensor)) or not (dimensions := torch.Tensor.dim(tensor)):
+        return 0
+    if not torch.is_floating_point(tensor) or torch.Tensor.is_nested.__get__(tensor) or dimensions == 1:
+        return size
+    return size // int(torch.Tensor.size(tensor)[1 if dimensions > 3 else -1])
