@@ -163,3 +163,17 @@ def test_a_larger_shard_shows_beside_something_constant_that_is_larger_still(gro
         return sum(call.args[-1] for call in worker.run.call_args_list + worker.add_records.call_args_list)
 
     assert records(2**22) > 2 * records(2**20)
+
+
+def test_a_program_that_fails_after_closing_its_own_cluster_has_not_ended(
+    shared_cluster: Cluster, tmp_path: Path
+) -> None:
+    program = """import dask, distributed, time
+dask.config.set({f"distributed.{server}.preload": ["holdup.dask"] for server in ("scheduler", "worker")})
+with distributed.Client(n_workers=1, host="127.0.0.1", dashboard_address="127.0.0.1:0") as client:
+    client.submit(time.sleep, 1).result()
+    client.submit(divmod, 1, 0).result()
+"""
+    with dask_with(shared_cluster.environment | {"HOLDUP_JOB": "fails"}, tmp_path) as dask:
+        assert dask.start("client", "-c", program).wait(3 * START_S) == 1 and "ZeroDivisionError" in dask.log("client")
+    shared_cluster.wait_for_report("fails", lambda report: {"worker": 0, "reason": "silent"} in report["missing"], 30)

@@ -4,13 +4,14 @@ import json
 import os
 import signal
 import subprocess
+import time
 from collections import defaultdict
 from pathlib import Path
 
 import pytest
 from conda_forge import conda
 from local_cluster import ROOT, Cluster, Json, free_ports
-from local_torch import ADAPTER, TRAIN, Torchrun, all_events, on_loopback, recording
+from local_torch import ADAPTER, TRAIN, Torchrun, all_events, on_loopback, python, recording
 from on_and_off import SECRET, assert_keeps_no_secret
 
 pytestmark = pytest.mark.xdist_group("torch")
@@ -130,3 +131,24 @@ def test_a_restart_is_a_new_generation_and_sigterm_is_no_crash(shared_cluster: C
             "restarts", lambda report: report["generation"] != first["generation"] and report["complete"], START_S
         )
     shared_cluster.wait_for_report("restarts", lambda report: any(each.get("terminated") for each in report["missing"]))
+
+
+@pytest.mark.parametrize("name, ending", [("raises", "1 / 0"), ("exits", "sys.exit(3)")])
+def test_a_rank_that_fails_after_its_clean_up_is_missing(shared_cluster: Cluster, name: str, ending: str) -> None:
+    arguments = [*on_loopback(1), *ADAPTER, ROOT / "tests/data/torch/ending.py", ending]
+    with Torchrun(arguments, recording(name, shared_cluster.address)) as job:
+        assert job.process.wait(START_S) != 0
+    exited = time.time()
+    report = shared_cluster.wait_for_report(name, lambda report: report["window"] > exited, 30)
+    assert report["missing"] == [{"worker": 0, "reason": "silent"}]
+
+
+def test_a_vector_of_labels_does_not_hide_longer_sequences() -> None:
+    program = """import torch
+from holdup.torch._records import count_records
+labels, tokens, mask = (torch.zeros(shape, dtype=int) for shape in (4, (4, 50), (4, 50, 50)))
+for inputs in {"labels": labels, "tokens": tokens}, ((labels, tokens, mask), {}), (tokens.flatten(), labels), ["text"]:
+    print(count_records(inputs))
+"""
+    counts = subprocess.check_output([python(), "-c", program], env=os.environ | recording("", ""), text=True)
+    assert counts.split() == ["200", "200", "200", "0"]

@@ -339,12 +339,16 @@ class Worker:
         for sampler in self._job._samplers:
             sampler.watched.pop(self._number, None)
 
-    def _leave(self, failed: bool, at: int | None = None) -> None:
+    def _end_in_doubt(self) -> None:
+        """For an engine's clean-up, after which the program may still fail."""
+        self._leave(failed=False, in_doubt=True)
+
+    def _leave(self, failed: bool, at: int | None = None, in_doubt: bool = False) -> None:
         if not self._owned.claim():
             return
         if at is not None:
             self._c.holdup_end_at(self._owned.for_release, at)
-        elif not failed and _may_be_failing() and self._job._owned.for_release:
+        elif not failed and (in_doubt or _may_be_failing()) and self._job._owned.for_release:
             _jobs_in_doubt.add(self._job)
             self._c.holdup_end_in_doubt(self._job._owned.for_release, self._owned.for_release)
         else:

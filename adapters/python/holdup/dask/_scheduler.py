@@ -44,6 +44,7 @@ class SchedulerRecorder:
 
     def close(self) -> None:
         if self._job:
+            self._loop.worker._end_in_doubt()  # a LocalCluster's runs in the program's own process
             self._loop.close()
 
     def _install(self) -> None:

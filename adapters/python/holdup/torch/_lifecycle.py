@@ -69,7 +69,7 @@ class Lifecycle:
         if self._watcher and (clock := self._rank.clock):
             self._watcher.stop()
             self._forget()
-            clock.timeline.worker.end()
+            clock.timeline.worker._end_in_doubt()
 
     def _after_fork(self) -> None:
         self._inherited.append(self._rank.clock)  # a child must not call CUDA, not even to free the clock's events
@@ -80,7 +80,6 @@ class Lifecycle:
         self._stop_watching_collections()
 
     def _at_exit(self) -> None:
-        """The worker ends in doubt, so the exit status decides."""
         self._end()
         if not self._size and os.getpid() == self._process:
             self._rank.guard.stay_out("this process never had a process group")
