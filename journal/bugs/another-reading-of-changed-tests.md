@@ -1,6 +1,6 @@
 # Another reading of changed tests
 
-A model that wrote none of the changes read every changed or removed line of `tests`, `bench` and `scripts/simulate-mutants` from 748082e6 to a6b6a2dd. It ran only the two tests that it tightened, and two traces.
+A model that wrote none of the changes read every changed or removed line of `tests`, `bench` and `scripts/simulate-mutants` from 748082e6 to 7b58647b. It ran only the two tests that it tightened, and two traces.
 
 ## Tightened
 
