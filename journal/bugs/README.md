@@ -5,49 +5,50 @@ The testers are models. The README's known issues name the expected failure of e
 
 ## The bugs of 2a8abeb7
 
-These are fixed, each as the file with its number says. Bugs from 700 on were found in the work since 2a8abeb7, and 780, 784, 801, 806, 813, 815 to 819, 821, 824 and 825 were caused by it.
+These are fixed, each as the file with its number says. Bugs from 700 on were found in the work since 2a8abeb7, and 780, 784, 801, 806, 813, 815 to 819, 821, 824 to 826, 1001, 1011, 1016 and five of 1020 to 1029 were caused by it.
 
 | kind | fixed |
 |---|---|
-| Stored data | 306, 401 to 405, 407 to 411, 601 to 608, 622, 740, 742 to 745, 815, 823 to 825, and most of 301, 305, 406, 741 and 822. 302 and 304 were no losses. |
-| Missing workers | 307, 310, 421 to 429, 627, 700, 816, and most of 309. 308 and 347 no longer show, but their seeds tell other stories now. |
-| Peers | 313, 320, 441 to 448, 621, 623, 625, 626, 720 to 722, 807, 808, 820, and most of 624 and 628. So is the collapse of 449, 314 and 303, as far as 450 jobs on three cores show. |
-| Harm to the job | 315, 461 to 464, 466 to 471, 611 to 617, 760, 801, 803 to 806, 809, 817 to 819, 821, 860, and most of 465. The timed script of 805 and the scenario of 860 have not passed on the final code, as no quiet cores were free. |
-| Answers | 333, 501 to 514, 516 to 518, 520, 618, 780 to 782, 784, 785, 802, 811, 813, 814 and 840. |
+| Stored data | 306, 401 to 411, 601 to 608, 622, 740 to 745, 815, 823 to 825, 920, 940, 1008, 1009 and 1014. So are 301, 305 and 822, except from disk images. 302 and 304 were no losses. |
+| Missing workers | 307, 310, 421 to 429, 627, 700, 816, 900 to 906, 1006, 1011, 1013, 1016, and most of 309. 308 and 347 no longer show, but their seeds tell other stories now. |
+| Peers | 313, 320, 441 to 448, 621, 623, 625, 626, 720 to 722, 807, 808, 820, 941, 942, 326 with 1010, and most of 319, 321, 624, 628 and 943. So is the collapse of 449, 314 and 303, as far as 450 jobs on three cores show. |
+| Harm to the job | 315, 461 to 464, 466 to 471, 611 to 617, 760, 801, 803 to 806, 809, 817 to 819, 821, 826, 860, 1000, 1001, 1050, and most of 465. The timed script of 805 and the scenario of 860 have not passed on the final code, as no quiet cores were free. |
+| Answers | 333, 501 to 514, 516 to 518, 520, 618, 780 to 785, 802, 810, 811, 813, 814, 840, 961, 962, 966, 967, 975, 976, 978, 979, 1002 to 1005, 1012, 1020 to 1026, 1041 and 1042, and parts of 331, 332, 336, 340, 343 to 345, 348, 515 and 977. |
 | The page, the chart and the manual | 350 to 352, 531 to 538, and 540. |
-| Tests | 358, 362, and parts of 359, 360 and 364. |
+| Tests | 358, 362, 921, 1051, and parts of 359, 360 and 364. |
 
 These are open, the worst of each kind first.
 
 | bug | what is left |
 |---|---|
-| 309 | False `complete`: a new coordinator's vouch for a block in which a process still runs is taken to mean that process. By reading, a seal has no bound for the workers of many silent sources. |
-| 301, 822, 406, 305 | A peer that is over 6 s late after a restore sets its later reports aside. About one absence in a hundred costs a pin on full shelves. A backup from the moment of a fourth voter's promotion could lose a write. |
-| 810 | A healthy Spark program still pages (`spark_healthy_program_pages`). A window that holds a little of the new stage probably gives it one lesson, so that `has_run_lately` calls it known. |
-| 783, 343, 344, 348 | False all-clears. |
-| 331, 332, 334 to 342, 345, 346, 515, 519, 812 | Wrong or late answers. No fix of 332, 345 or 346 has been tried. Five traces miss the bar. A rank that polls beside hidden work is now `unknown`, so such a job does not page. |
-| 465 | `raise(SIGTERM)` reads as a crash, which it did not in 2a8abeb7. The way that a stop is told rests on behaviour that Linux does not promise, and has run on one kernel. |
-| 826 | A dismissal as lost that the library ignores still keeps a SIGTERM within 10 s from releasing the other processes (`ignored_dismissal_makes_stop_a_failure`). `note_loss` is called regardless. |
-| 314, 318, 319, 321 to 330, 624, 628, 741 | Late reports and needless shedding. A fleet's drain waits for a full disk. 318, 319 and 322 to 330 were not looked at again. |
+| 309 | False `complete`: a new coordinator repeats an earlier vouch's block before it coordinates, and means another process. The statements are those of a correct failover. |
+| 301, 305, 822, 406 | A restore from disk images is not told from a power cut. What a peer has lent of its pin quota is forgotten if it restarts. Neither has an expected failure. |
+| 922, 923 | In one seed each, a keeper lacks reports after a restore, and a nearly full disk raises the others' floor. The seed of 923 passes now, though nothing was fixed for it, so it has no expected failure. |
+| 343, 344, 348, 960, 963, 968, 1028 | False all-clears: small or gradual losses, 344's cut in SQL and its stop under high availability, and mpi4py's `sys.exit`. By reading, three forms of 1002 to 1004 are left too. |
+| 331, 332, 334 to 342, 345, 346, 515, 519, 812, 964, 965, 977, 1027, 1029, 1040 | Wrong or late answers. No fix of 334, 335, 337, 339, 341, 342 or 346 has been tried since 2a8abeb7. Four traces miss the bar. A rank that polls beside hidden work is `unknown`, so such a job does not page. 332, 345 and 1029 have no expected failure. |
+| 465 | A SIGTERM from `pthread_kill`, or from `raise` in code that is not linked with the library, reads as a crash, which it did not in 2a8abeb7. The way that a stop is told rests on behaviour that Linux does not promise, and has run on one kernel. |
+| 1015, 924 | Drains that do not end. |
+| 314, 319, 321 to 325, 327 to 330, 624, 628, 943, 944 | Late reports and needless shedding. 322 to 325 and 327 to 329 have not been run again. 318 did not show. |
 | 316, 317 | Two readings found no defect behind Spark's cost. The CUDA path has never run, as no GPU could be had. |
 | 353 to 357, 539 | The page's shape needs jobs to declare their flows. A slow export can be overtaken, and summaries are outside the disk budgets. Three of the manual's contradictions need fixes in the product. |
-| 359 | Random runs draw no stalled neighbours, no upkeep during an overload and no `stop` statement, and replay from no real bundle. The check of needless shedding leaves out runs whose sources are cut, as it failed `--placed 112` (321). |
-| 360, 361, 363 to 365 | Thirty heavy fault scenarios and the soak have not been played. `Stopping.BySigtermIsStatedAndStillKills` uses `kill` where it used `raise`. `test_backups.py` compares only a prefix of the reports, and `CopiesInTurn.RefuseAnotherHistory*` no longer checks the history after a give-up. `test_upgrade.py` has lost its check of `given_up`, `process_test.cpp` accepts one will of two, and `test_spark.py` lets a failed driver be reported as ended at first. `Overload::end` now keeps the order, but ends an overload more gently. |
+| 359 | Random runs draw no upkeep during an overload and no `stop` statement. The check of needless shedding leaves out runs in which several peers fail at once (321). |
+| 360, 361, 363 to 365 | Thirty heavy fault scenarios and the soak have not been played. [Six checks are looser than they were](another-reading-of-changed-tests.md), and four of the ten old scripts have only narrower tests. |
 
 Fixes for 301, 307 and 313, teams, renewal and a shorter manual had once been written on branches. Those branches were lost, with the record of their last check, so the bugs were fixed afresh.
 
 These are leads that nobody has followed to their end.
 
-- `Overload.OfTheAnalysis*` and `Overload.ByAnElasticJob*` analyse 47 to 52% against a bound of 50%, so other random draws fail them half the time. Three fixes failed.
-- `simulate --overload 720300006` has a report 10.7 s after its seal. `--fleet --chores 740000032` seems to be a false alarm of the census.
-- `test_a_python_program_that_starts_spark_ends_only_if_it_succeeds[0-at-once]` once got no final report, and `test_a_polling_loop_that_gives_up_stops_waiting` once waited too long. Both ran on overloaded cores.
+- `Overload.OfTheAnalysis*` and `Overload.ByAnElasticJob*` analyse 53 and 56% against a bound of 50%.
+- One poor link among three sources once made the whole job shed. A job that was overloaded from its start had reports 25 s late.
+- After a coordinator closed, a process that was killed in an outage was absent from three `complete` reports. That may be the documented expiry.
+- A lost disk and then an upgrade stopped reports for over 160 s, and after `admin remove`, `status` no longer named the peer to give up.
+- With unequal pin quotas, and with `--tolerate 2` and overfull ones, a cluster was Healthy while pins had one copy.
+- A vouch's doubt survives a later, correct failover. A slow query in between erases a confirmed fault.
 - With a fleet's ledger members copied last, about a third of the chains of reports broke at a restore. The pins of a history that was set aside stay.
-- A straggler got all-clears just after shedding in three runs of seven, before 814's fix. A relayed list of jobs can still go back.
-- After all peers' dates jumped two days ahead, a job had no reports.
-- A drain with slow syncs did not end in 60 s. `upkeep/restart_lets_small_peer_erase_history` said that its bug showed in one of two runs, though the history was about what the budget holds.
-- A restart by `exec` costs 60 partial reports. Each job handle's two further connections have not been measured with 2,000 jobs.
-- Advice to restart comes later than in 2a8abeb7. Seeds 93000061, 97100013 and 97400014 of `accuracy` are slightly worse.
-- No new tester has run the fixes of 618, 624, 628, 780 to 785, 801 to 814, 820, 822 to 825, 840 or 860.
+- `upkeep/restart_lets_small_peer_erase_history` said that its bug showed in one of two runs, though the history was about what the budget holds.
+- Each job handle's two further connections have not been measured with 2,000 jobs.
+- Seed 97100013 of `accuracy` is slightly worse than in 2a8abeb7.
+- No new tester has run the fixes of 624, 628, 720 to 722, 780 to 785, 801 to 805, 807 to 809, 814, 820, 860, 975 to 979 or 1020 to 1026.
 
 ## Older open bugs
 

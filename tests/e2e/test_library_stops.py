@@ -160,6 +160,13 @@ def test_a_sigterm_that_the_job_raises_itself_is_no_crash(shared_cluster: Cluste
     assert listed_from_now(shared_cluster, "raised")[0].get("terminated")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no other thread sees a signal that is sent to one")
+def test_a_sigterm_to_one_thread_is_no_crash(shared_cluster: Cluster) -> None:
+    ending = "import threading; signal.pthread_kill(threading.get_ident(), signal.SIGTERM)"
+    launched(shared_cluster, "one-thread", ending, [])
+    assert listed_from_now(shared_cluster, "one-thread")[0].get("terminated")
+
+
 @needs_root
 @pytest.mark.parametrize("shell", ["sh", "bash"])
 def test_a_stop_under_an_entrypoint_script_that_lives_on_is_no_crash(
