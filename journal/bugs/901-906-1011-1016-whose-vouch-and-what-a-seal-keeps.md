@@ -17,4 +17,6 @@ The tests of 901 to 903, 905 and 906 failed before their fixes. Those of 1011 an
 
 **Cost.** Each statement and each source in the table has up to six more bytes.
 
-**What is left.** Without address randomization, an `exec` still costs 60 partial reports. No real `exec` has been run. The bounds on workers, vouches, sources and the manifest have not been reached all at once, so their sum is not shown to fit a transaction.
+The scripts of 1011 and 1016 pass, and so do the seeds of 901, 902 and 904.
+
+**What is left.** The seed of 903 still fails, so that fix covers only the form in its unit test, and the cause above is a guess. Without address randomization, an `exec` still costs 60 partial reports. No real `exec` has been run. The bounds on workers, vouches, sources and the manifest have not been reached all at once, so their sum is not shown to fit a transaction.
