@@ -5,15 +5,15 @@ The testers are models. The README's known issues name the expected failure of e
 
 ## The bugs of 2a8abeb7
 
-These are fixed, each as the file with its number says. Bugs from 700 on were found in the work since 2a8abeb7, and 780, 784, 801, 806, 813, 815 to 819, 821, 824 to 826, 1001, 1011, 1016 and five of 1020 to 1029 were caused by it.
+These are fixed, each as the file with its number says. Bugs from 700 on were found in the work since 2a8abeb7, and 780, 784, 801, 806, 813, 815 to 819, 821, 824 to 826, 1001, 1011, 1016, five of 1020 to 1029, and 1060 to 1065 were caused by it.
 
 | kind | fixed |
 |---|---|
 | Stored data | 306, 401 to 411, 601 to 608, 622, 740 to 745, 815, 823 to 825, 920, 940, 1008, 1009 and 1014. So are 301, 305 and 822, except from disk images. 302 and 304 were no losses. |
-| Missing workers | 307, 310, 421 to 429, 627, 700, 816, 900 to 906, 1006, 1011, 1013, 1016, and most of 309. 308 and 347 no longer show, but their seeds tell other stories now. |
+| Missing workers | 307, 310, 421 to 429, 627, 700, 816, 900 to 902, 904 to 906, 1006, 1011, 1013, 1016, 1060, and most of 309. 308 and 347 no longer show, but their seeds tell other stories now. |
 | Peers | 313, 320, 441 to 448, 621, 623, 625, 626, 720 to 722, 807, 808, 820, 941, 942, 326 with 1010, and most of 319, 321, 624, 628 and 943. So is the collapse of 449, 314 and 303, as far as 450 jobs on three cores show. |
-| Harm to the job | 315, 461 to 464, 466 to 471, 611 to 617, 760, 801, 803 to 806, 809, 817 to 819, 821, 826, 860, 1000, 1001, 1050, and most of 465. The timed script of 805 and the scenario of 860 have not passed on the final code, as no quiet cores were free. |
-| Answers | 333, 501 to 514, 516 to 518, 520, 618, 780 to 785, 802, 810, 811, 813, 814, 840, 961, 962, 966, 967, 975, 976, 978, 979, 1002 to 1005, 1012, 1020 to 1026, 1041 and 1042, and parts of 331, 332, 336, 340, 343 to 345, 348, 515 and 977. |
+| Harm to the job | 315, 461 to 464, 466 to 471, 611 to 617, 760, 801, 803 to 806, 809, 817 to 819, 821, 826, 860, 1000, 1001, 1050, 1063, and most of 465. The timed script of 805 and the scenario of 860 have not passed on the final code, as no quiet cores were free. |
+| Answers | 333, 501 to 514, 516 to 518, 520, 618, 780 to 785, 802, 810, 811, 813, 814, 840, 961, 962, 966, 967, 975, 976, 978, 979, 1002 to 1005, 1012, 1020 to 1026, 1041, 1042, 1061 and 1062, and parts of 331, 332, 336, 340, 343 to 345, 348, 515 and 977. |
 | The page, the chart and the manual | 350 to 352, 531 to 538, and 540. |
 | Tests | 358, 362, 921, 1051, and parts of 359, 360 and 364. |
 
@@ -22,6 +22,8 @@ These are open, the worst of each kind first.
 | bug | what is left |
 |---|---|
 | 309 | False `complete`: a new coordinator repeats an earlier vouch's block before it coordinates, and means another process. The statements are those of a correct failover. |
+| 1066 | [Errors of pins do not mark a disk as failed](1060-1066-what-the-late-fixes-broke.md), so an idle cluster is Healthy beside it. It has no expected failure. |
+| 903, 1064, 1065 | `missed` lacked a worker in one seed, which now tells another story. A crash just after `sigwait` reads as a stop. A Spark query with a lambda is a new stage each time. |
 | 301, 305, 822, 406 | A restore from disk images is not told from a power cut. What a peer has lent of its pin quota is forgotten if it restarts. Neither has an expected failure. |
 | 922, 923 | In one seed each, a keeper lacks reports after a restore, and a nearly full disk raises the others' floor. The seed of 923 passes now, though nothing was fixed for it, so it has no expected failure. |
 | 343, 344, 348, 960, 963, 968, 1028 | False all-clears: small or gradual losses, 344's cut in SQL and its stop under high availability, and mpi4py's `sys.exit`. By reading, three forms of 1002 to 1004 are left too. |
@@ -42,13 +44,13 @@ These are leads that nobody has followed to their end.
 - One poor link among three sources once made the whole job shed. A job that was overloaded from its start had reports 25 s late.
 - After a coordinator closed, a process that was killed in an outage was absent from three `complete` reports. That may be the documented expiry.
 - A lost disk and then an upgrade stopped reports for over 160 s, and after `admin remove`, `status` no longer named the peer to give up.
-- With unequal pin quotas, and with `--tolerate 2` and overfull ones, a cluster was Healthy while pins had one copy.
+- With unequal pin quotas, and with `--tolerate 2` and overfull ones, a cluster was Healthy while pins had one copy. Replacing a peer, awaiting Healthy and losing another once seemed to cost two or three pins, in two runs of four.
 - A vouch's doubt survives a later, correct failover. A slow query in between erases a confirmed fault.
 - With a fleet's ledger members copied last, about a third of the chains of reports broke at a restore. The pins of a history that was set aside stay.
 - `upkeep/restart_lets_small_peer_erase_history` said that its bug showed in one of two runs, though the history was about what the budget holds.
 - Each job handle's two further connections have not been measured with 2,000 jobs.
 - Seed 97100013 of `accuracy` is slightly worse than in 2a8abeb7.
-- No new tester has run the fixes of 624, 628, 720 to 722, 780 to 785, 801 to 805, 807 to 809, 814, 820, 860, 975 to 979 or 1020 to 1026.
+- No new tester has run the fixes of 624, 628, 720 to 722, 780 to 785, 801 to 805, 807 to 809, 814, 820, 860, 975 to 979, 1006, 1011 to 1013, 1016, 1020 to 1026 or 1060 to 1063.
 
 ## Older open bugs
 

@@ -183,7 +183,7 @@ void Vouching::match(std::vector<Vouched>& vouches, Handle handle, Nanos left, W
       each.sure_from = was_there ? std::max(vouch.began + soon, each.doubted_until) : 0;
     }
     if (!each.process.is(handle)) {
-      each.has_stand_in |= fits && !each.answered && (earlier.empty() || !was_there);
+      each.has_stand_in |= fits && !each.answered && (!was_there || end_of_doubt(earlier, vouch) < start_);
       each.answered |= fits && left != 0 && opened >= vouch.began;
     } else if (left != 0 && was_earlier_user(each, dismissal_of(each), left)) {
       each.process = {};

@@ -13,7 +13,7 @@
 //  4. A process that was in a reused block before the vouch may be the block's earlier user. If it leaves soon and is
 //     not dismissed, the vouch is owed again. If another process soon starts there, the vouch passes to that one.
 //  5. While a vouch's process has expired or been replaced, another in the block stands in for it, unless that one had
-//     an earlier vouch.
+//     an earlier vouch and would still leave this one in doubt.
 //  6. A vouch is *in doubt* if its process had an earlier one, and the coordinator may well mean another process. It is
 //     then listed in a way that accuses nobody, until a new process takes it. The doubt lasts if the two blocks differ,
 //     or if the coordinator took over without knowing of the process. If the process had only been released, it lasts

@@ -2,11 +2,13 @@
 
 import json
 import os
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
 from conda_forge import conda
-from local_cluster import Cluster
+from local_cluster import ROOT, Cluster
 from local_dask import FROM_CHECKOUT, START_S, Dask
 from slow_service import places_with
 
@@ -34,6 +36,20 @@ def test_an_argument_with_longer_texts_counts_as_more_input(tmp_path: Path) -> N
         assert dask.processes["sizes"].wait(START_S) == 0, dask.log("sizes")
     growth = json.loads((tmp_path / "dask/sizes.out").read_text())
     assert growth and growth == pytest.approx(dict.fromkeys(growth, 4), rel=0.15)
+
+
+def test_measuring_nested_records_looks_at_few_of_their_parts() -> None:
+    program = """
+import cProfile, pstats, runpy, sys
+sizes = runpy.run_path(sys.argv[1])
+for count in 19, 120, 10_000:
+    records = [{field: list(range(19)) for field in range(19)}] * count
+    with cProfile.Profile() as profile:
+        sizes["_bytes_of"](records)
+    print(pstats.Stats(profile).get_stats_profile().func_profiles["_bytes_of"].ncalls.split("/")[0])
+"""
+    printed = subprocess.check_output([sys.executable, "-c", program, ROOT / "adapters/python/holdup/dask/_sizes.py"])
+    assert max(map(int, printed.split())) < 1500
 
 
 UNRECORDED = {

@@ -234,8 +234,8 @@ def test_restored_buffers_are_told_from_numbers_that_have_wrapped(tmp_path: Path
     assert printed.split() == ["restored", "0", "restored", "1", str(2**31 - 1), str(2**31)]
 
 
-def reply_times(tmp_path: Path, *arguments: object) -> list[int]:
-    return [int(ms) for ms in run_beside_the_agent(tmp_path, "Requests", *map(str, arguments)).split()]
+def reply_times(tmp_path: Path, *arguments: object, gap_ms: int = 10) -> list[int]:
+    return [int(ms) for ms in run_beside_the_agent(tmp_path, "Requests", *map(str, (*arguments, gap_ms))).split()]
 
 
 @pytest.mark.parametrize(
@@ -249,6 +249,14 @@ def test_unanswered_requests_count_for_what_they_delay(tmp_path: Path, order: st
 
 def test_the_quick_first_answers_are_not_told_alone(tmp_path: Path) -> None:
     assert set(reply_times(tmp_path, "unordered", 0, 2, 5000)) == {0, 2510}
+
+
+def test_one_lost_request_among_few_is_soon_forgotten(tmp_path: Path) -> None:
+    assert reply_times(tmp_path, "unordered", 4000, 9999, 10**6, gap_ms=200)[-3:] == [20] * 3
+
+
+def test_a_lost_first_request_does_not_hide_the_later_answers(tmp_path: Path) -> None:
+    assert reply_times(tmp_path, "unordered", 10, 9999, 10**6)[-3:] == [20] * 3
 
 
 def test_a_wide_jobs_receivers_take_no_quadratic_work(tmp_path: Path) -> None:

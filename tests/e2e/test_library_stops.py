@@ -167,6 +167,15 @@ def test_a_sigterm_to_one_thread_is_no_crash(shared_cluster: Cluster) -> None:
     assert listed_from_now(shared_cluster, "one-thread")[0].get("terminated")
 
 
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a raised SIGTERM counts as fatal for half a second")
+def test_a_crash_just_after_the_job_took_its_own_sigterm_is_no_stop(shared_cluster: Cluster) -> None:
+    ending = (
+        "signal.pthread_sigmask(signal.SIG_BLOCK, {15}); signal.raise_signal(15); signal.sigwait({15}); os._exit(1)"
+    )
+    launched(shared_cluster, "awaited", ending, [])
+    assert not listed_from_now(shared_cluster, "awaited")[0].get("terminated")
+
+
 @needs_root
 @pytest.mark.parametrize("shell", ["sh", "bash"])
 def test_a_stop_under_an_entrypoint_script_that_lives_on_is_no_crash(

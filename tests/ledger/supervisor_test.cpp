@@ -247,6 +247,7 @@ TEST_F(Supervision, GoesOnFromTheLatestOfBackupsThatWereTakenInTurn) {
   ASSERT_TRUE(cluster.comes_to_say(2, "the logs of " + cluster.address(0) + " and " + cluster.address(1)));
   give_up(2, 0);
   give_up(2, 1);
+  committed[kRestoredKey] = "";
   expect_nothing_lost({0, 1, 2});
 }
 
@@ -394,6 +395,7 @@ TEST_F(Supervision, DoesWithoutLostLogsOnlyOnAnOperatorsWord) {
   give_up(1, 0);
   EXPECT_FALSE(cluster[1].status().voting);
   give_up(1, 2);
+  committed[kRestoredKey] = "";
   expect_nothing_lost({0, 1, 2});
 }
 
@@ -533,6 +535,7 @@ TEST_F(FiveMembers, DoWithoutFourLostLogsOnlyOnAnOperatorsWord) {
     std::vector<std::jthread> operators;
     for (const int peer : {0, 1, 2, 3}) operators.emplace_back([this, peer] { give_up(peer, peer); });
   }
+  committed[kRestoredKey] = "";
   expect_nothing_lost({4, 0, 1, 2, 3});
 }
 

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Prints each second's time of a reply, in ms, for 100 requests a second that take 20 ms. From FROM_MS on, one in EVERY
- * takes SLOW_MS.  Usage: Requests {ordered | unordered} FROM_MS EVERY SLOW_MS
+ * Prints each second's time of a reply, in ms, for requests that are GAP_MS apart and take 20 ms. From FROM_MS on, one
+ * in EVERY takes SLOW_MS.  Usage: Requests {ordered | unordered} FROM_MS EVERY SLOW_MS GAP_MS
  */
 public final class Requests {
   private static long ms;
@@ -16,12 +16,15 @@ public final class Requests {
 
   public static void main(String[] arguments) {
     final long from = Long.parseLong(arguments[1]);
+    final long gap = Long.parseLong(arguments[4]);
     final Replies replies = new Replies(() -> ms * 1_000_000);
     final Map<Long, List<Runnable>> due = new HashMap<>();
     for (ms = 10; ms <= 20_000; ms += 10) {
-      final boolean isSlow = ms >= from && (ms - from) / 10 % Long.parseLong(arguments[2]) == 0;
-      due.computeIfAbsent(ms + (isSlow ? Long.parseLong(arguments[3]) : 20), time -> new ArrayList<>())
-          .add(replies.asked("ordered".equals(arguments[0])));
+      if (ms % gap == 0) {
+        final boolean isSlow = ms >= from && (ms - from) / gap % Long.parseLong(arguments[2]) == 0;
+        due.computeIfAbsent(ms + (isSlow ? Long.parseLong(arguments[3]) : 20), time -> new ArrayList<>())
+            .add(replies.asked("ordered".equals(arguments[0])));
+      }
       due.getOrDefault(ms, List.of()).forEach(Runnable::run);
       if (ms % 1_000 == 0) {
         System.out.println(replies.readMeanNs() / 1_000_000);

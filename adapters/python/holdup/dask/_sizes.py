@@ -2,11 +2,13 @@
 
 from __future__ import annotations
 
+import math
 import sys
 from itertools import islice
 from typing import Any
 
 _SAMPLES, _DEEPEST = 10, 3
+_MOST_PARTS = 1000  # that are looked at in one argument, at any one depth
 _ARGUMENTS_PARTS = 64  # its data may be one part among many settings
 _SAMPLED_CELLS = 101  # of an array, whose columns may differ widely
 _CELL_BYTES = 8
@@ -20,22 +22,23 @@ def input_bytes(task: Any) -> int:
     return int(size)
 
 
-def _bytes_of(value: Any, depth: int = 0) -> int:
+def _bytes_of(value: Any, depth: int = 0, most: int = _MOST_PARTS) -> int:
     if _is(value, "builtins", "bytes", "bytearray", "str"):
         return sys.getsizeof(value)
     if _is(value, "dask._task_spec", "DataNode"):
-        return _bytes_of(value.value, depth)
+        return _bytes_of(value.value, depth, most)
     if _is(value, "dask._task_spec", "List", "Tuple", "Set", "Dict"):  # a collection that also holds a future
-        return _bytes_of(value.args, depth)
-    samples = _SAMPLES if depth else _ARGUMENTS_PARTS
+        return _bytes_of(value.args, depth, most)
+    samples = min(most, _SAMPLES if depth else _ARGUMENTS_PARTS)
     if _is(value, "builtins", "list", "tuple"):
-        return sys.getsizeof(value) + _bytes_of_all(value[:: max(1, len(value) // samples)], len(value), depth)
+        spread = value[:: max(1, math.ceil(len(value) / samples))]
+        return sys.getsizeof(value) + _bytes_of_all(spread, len(value), depth, most)
     if _is(value, "builtins", "dict", "set", "frozenset"):
         first = list(islice(value.values() if type(value) is dict else value, samples))
-        return sys.getsizeof(value) + _bytes_of_all(first, len(value), depth)
+        return sys.getsizeof(value) + _bytes_of_all(first, len(value), depth, most)
     if _is(value, "numpy", "ndarray"):
         cells = value.flat[:: value.size // _SAMPLED_CELLS | 1] if value.dtype.kind == "O" else ()
-        return int(value.nbytes) + _bytes_of_all(cells, value.size, max(depth, _DEEPEST - 1))
+        return int(value.nbytes) + _bytes_of_all(cells, value.size, max(depth, _DEEPEST - 1), most)
     if _is(value, "pandas", "DataFrame", "Series"):
         return sum(_bytes_of_block(block.values, len(value), depth) for block in value._mgr.blocks)
     if _is(value, "pyarrow", "Table", "RecordBatch", "ChunkedArray"):
@@ -43,10 +46,10 @@ def _bytes_of(value: Any, depth: int = 0) -> int:
     return type(value).__basicsize__
 
 
-def _bytes_of_all(sample: Any, count: int, depth: int) -> int:
+def _bytes_of_all(sample: Any, count: int, depth: int, most: int) -> int:
     if len(sample) == 0 or depth >= _DEEPEST:
         return 0
-    return sum(_bytes_of(each, depth + 1) for each in sample) * count // len(sample)
+    return sum(_bytes_of(each, depth + 1, max(1, most // len(sample))) for each in sample) * count // len(sample)
 
 
 def _bytes_of_block(values: Any, rows: int, depth: int) -> int:

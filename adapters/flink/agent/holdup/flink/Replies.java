@@ -10,6 +10,8 @@ import java.util.function.LongSupplier;
 public final class Replies {
   private static final long AVERAGED_OVER_NS = 900_000_000;
   private static final int READINGS_REMEMBERED = 32;
+  // An older request is taken for lost, while others are answered and it holds none of them back.
+  private static final long LOST_AFTER_NS = 12_000_000_000L;
 
   private final LongSupplier clock;
   private final Set<Request> unanswered = ConcurrentHashMap.newKeySet();
@@ -51,7 +53,8 @@ public final class Replies {
       firstAnswersBy = firstAnswersBy == null ? now : firstAnswersBy;
     }
     // The quick answers come first, and alone they would be learnt as the usual.
-    if (firstAnswersBy == null || unanswered.stream().anyMatch(request -> request.began - firstAnswersBy < 0)) {
+    if (firstAnswersBy == null || unanswered.stream()
+        .anyMatch(request -> request.began - firstAnswersBy < 0 && now - request.began < LOST_AFTER_NS)) {
       return 0;
     }
     return Math.max(answeredInNs, overdueNs(now, count));
@@ -66,7 +69,7 @@ public final class Replies {
     for (Request request : unanswered) {
       final long ageNs = now - request.began;
       if (ageNs > Math.max(AVERAGED_OVER_NS, 2 * latelyLongestNs)) {
-        overdue++;
+        overdue += ageNs < LOST_AFTER_NS ? 1 : 0;
         oldestNs = Math.max(oldestNs, ageNs);
         heldNs = Math.max(heldNs, request.ordered ? ageNs : 0);
       }
