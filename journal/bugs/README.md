@@ -30,6 +30,7 @@ These are open, the worst of each kind first.
 | 331, 332, 334 to 342, 345, 346, 515, 519, 812, 964, 965, 977, 1027, 1029, 1040 | Wrong or late answers. No fix of 334, 335, 337, 339, 341, 342 or 346 has been tried since 2a8abeb7. Four traces miss the bar. A rank that polls beside hidden work is `unknown`, so such a job does not page. 332, 345 and 1029 have no expected failure. |
 | 465 | A SIGTERM from `pthread_kill`, or from `raise` in code that is not linked with the library, reads as a crash, which it did not in 2a8abeb7. The way that a stop is told rests on behaviour that Linux does not promise, and has run on one kernel. |
 | 1015, 924 | Drains that do not end. |
+| 1067 | More than a slice's limit can be acknowledged. |
 | 314, 319, 321 to 325, 327 to 330, 624, 628, 943, 944 | Late reports and needless shedding. 322 to 325 and 327 to 329 have not been run again. 318 did not show. |
 | 316, 317 | Two readings found no defect behind Spark's cost. The CUDA path has never run, as no GPU could be had. |
 | 353 to 357, 539 | The page's shape needs jobs to declare their flows. A slow export can be overtaken, and summaries are outside the disk budgets. Three of the manual's contradictions need fixes in the product. |
