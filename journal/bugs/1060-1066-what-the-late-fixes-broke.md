@@ -20,7 +20,7 @@ By reading, a subtask that asks less than once a second still counts a lost requ
 **1063: measuring a Dask argument of 120 nested records took 60 ms.** The fix of 1005 looked at up to 127 parts at the top, and at up to 19 of each part on every level below. One budget of 1,000 parts is now divided among the levels.
 `test_measuring_nested_records_looks_at_few_of_their_parts` counted 24,121 looks before the fix, and demands under 1,500.
 
-Three tests of the ledger had failed since [a restore is marked](822-823-after-a-restore.md), as they compare all of its keys. They now demand the key `restored` too. Nobody else has checked that edit.
+Three tests of the ledger had failed since [a restore is marked](822-823-after-a-restore.md), as they compare all of its keys. They now demand the key `restored` too. A second reader (a model) found them as strict.
 
 ## Open
 
