@@ -101,6 +101,14 @@ class Coordinated : public Elastic {
     driver.coordinate();
   }
 
+  // A new coordinator, which first vouches for the block of a process that it takes to be running.
+  Source& take_over(WorkerId block = 10) {
+    Source& successor = launch(run, {0});
+    successor.vouch(block, 10);
+    successor.coordinate();
+    return successor;
+  }
+
   Source& executor = launch(run, {10, 11});
 };
 
@@ -264,9 +272,7 @@ TEST_F(Coordinated, ASuccessorDoesNotHideWhatTheLastCoordinatorVouchedFor) {
   at(2.55);
   kill(driver);
   at(3.5);
-  Source& successor = launch(run, {0});
-  successor.vouch(10, 10);
-  successor.coordinate();
+  take_over();
   EXPECT_EQ(amiss_through(64),
             "0-1: 20 silent; 2: 0 silent, 20 silent; 3: 0 silent, 20 silent, 0 expired; 4-60: 20 silent; 61: 20 "
             "silent, 20 expired");
@@ -327,9 +333,7 @@ TEST_F(Coordinated, TheGoodbyeOfABlocksLastUserDoesNotAnswerForItsNext) {
   driver.finish();
   executor.finish();
   at(1.6);
-  Source& successor = launch(run, {0});
-  successor.vouch(10, 10);
-  successor.coordinate();
+  take_over();
   cut_off(launch(run, {12}));
   EXPECT_EQ(amiss_through(4), "1-4: 10 silent");
 }
@@ -437,9 +441,7 @@ TEST_F(Coordinated, ANewCoordinatorsVouchPassesToAProcessThatStartsAfterIt) {
   at(1.3);
   driver.finish();
   at(2.3);
-  Source& successor = launch(run, {0});
-  successor.vouch(10, 10);
-  successor.coordinate();
+  take_over();
   at(3.3);
   launch(run, {12});
   at(4.5);
@@ -466,15 +468,11 @@ TEST_F(Coordinated, AProcessThatANewCoordinatorDidNotKnowLeavesItsLaterVouchInDo
 TEST_F(Coordinated, SoDoesOneThatHadOtherNumbersAndTheNextCoordinatorInheritsTheDoubt) {
   at(1.5);
   kill(driver);
-  Source& second = launch(run, {0});
-  second.vouch(11, 10);
-  second.coordinate();
+  Source& second = take_over(11);
   cut_off(launch(run, {12}));
   at(5.5);
   kill(second);
-  Source& third = launch(run, {0});
-  third.vouch(11, 10);
-  third.coordinate();
+  take_over(11);
   at(80.5);
   executor.finish();
   EXPECT_THAT(amiss_through(83), testing::EndsWith("-79: 11 replaced; 80-83: 11 silent"));
@@ -484,9 +482,7 @@ TEST_F(Coordinated, OneThatItsLastCoordinatorReleasedDoesSoForTwentySeconds) {
   at(1.3);
   driver.finish();
   at(2.3);
-  Source& successor = launch(run, {0});
-  successor.vouch(10, 10);
-  successor.coordinate();
+  take_over();
   EXPECT_EQ(amiss_through(30), "2-21: 10 replaced");
 }
 
@@ -508,9 +504,7 @@ TEST_F(Coordinated, AVouchDoesNotPassToAProcessThatStartsAfterItsDismissal) {
   at(1.3);
   driver.finish();
   at(2.3);
-  Source& successor = launch(run, {0});
-  successor.vouch(10, 10);
-  successor.coordinate();
+  Source& successor = take_over();
   at(3.5);
   kill(executor);
   successor.dismiss(10, Dismissal::stopped);
@@ -565,9 +559,7 @@ TEST_F(Coordinated, AProcessMayFinishAfterOneCoordinatorClosedAndTheNextCrashed)
     at(time);
     last == &driver ? last->finish() : kill(*last);
     at(time + 0.3);
-    last = &launch(run, {0});
-    last->vouch(10, 10);
-    last->coordinate();
+    last = &take_over();
   }
   at(12.5);
   executor.finish();
@@ -579,9 +571,7 @@ TEST_F(Coordinated, AProcessMayFinishAfterOneCoordinatorClosedAndTheNextCrashed)
 TEST_F(Coordinated, AVouchThatRepeatsAnEarlierOneMayStillMeanAnotherProcess) {
   at(1.5);
   kill(driver);
-  Source& successor = launch(run, {0});
-  successor.vouch(10, 10);
-  successor.coordinate();
+  take_over();
   cut_off(launch(run, {12}));
   EXPECT_OPEN_BUG(309, report(5).complete, testing::IsFalse());
 }
@@ -589,9 +579,7 @@ TEST_F(Coordinated, AVouchThatRepeatsAnEarlierOneMayStillMeanAnotherProcess) {
 TEST_F(Coordinated, AProcessMayFinishUnderANewCoordinator) {
   at(1.5);
   kill(driver);
-  Source& successor = launch(run, {0});
-  successor.vouch(10, 10);
-  successor.coordinate();
+  take_over();
   at(9.5);
   executor.finish();
   for (int window = 9; window <= 20; ++window) EXPECT_FALSE(report(window).lists(10)) << window;

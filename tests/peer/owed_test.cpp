@@ -6,7 +6,19 @@
 namespace holdup::peer {
 namespace {
 
-using Owing = Lives;
+class Owing : public Lives {
+ protected:
+  // Its worker 1 comes and goes after it is cut off.
+  Source& pool_with_an_unheard_worker() {
+    Source& pool = launch({"", 0}, {0});
+    at(1.5);
+    cut_off(pool);
+    pool.open(1);
+    at(2.5);
+    pool.end_now(1);
+    return pool;
+  }
+};
 
 TEST_F(Owing, AWorkerThatIsKnownOnlyFromItsSegmentsIsListed) {
   const wire::Launch run{"1", 3};
@@ -28,12 +40,7 @@ TEST_F(Owing, AWorkerThatIsKnownOnlyFromItsSegmentsIsListed) {
 }
 
 TEST_F(Owing, AWorkerIsMissedOnlyIfItHadBegunBeforeTheReportThatHearsOfIt) {
-  Source& pool = launch({"", 0}, {0});
-  at(1.5);
-  cut_off(pool);
-  pool.open(1);
-  at(2.5);
-  pool.end_now(1);
+  Source& pool = pool_with_an_unheard_worker();
   at(4.5);
   pool.open(1);
   pool.open(2);
@@ -43,12 +50,7 @@ TEST_F(Owing, AWorkerIsMissedOnlyIfItHadBegunBeforeTheReportThatHearsOfIt) {
 }
 
 TEST_F(Owing, SoIsOneThatCameAndWentWhileItsProcessWasCutOff) {
-  Source& pool = launch({"", 0}, {0});
-  at(1.5);
-  cut_off(pool);
-  pool.open(1);
-  at(2.5);
-  pool.end_now(1);
+  Source& pool = pool_with_an_unheard_worker();
   at(12.5);
   reconnect(pool);
   EXPECT_EQ(amiss_through(8), "1-5: 0 silent; 6: 1 missed from 1");

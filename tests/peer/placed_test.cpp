@@ -37,6 +37,14 @@ class Placed : public Lives {
       ASSERT_LT(published_after(window), within) << window;
     }
   }
+  // Bars those calls from window 10 of a running job on.
+  void expect_reports_to_recover(std::string_view callers, std::string_view called, int last_window) {
+    launch({"run", 1}, {0});
+    at(10);
+    bar_calls(callers, called);
+    expect_prompt_reports(10, 15, 4);
+    expect_prompt_reports(16, last_window, 0.5);
+  }
 };
 
 TEST_F(Placed, TwoVotesOfFiveSealNothing) {
@@ -105,30 +113,18 @@ TEST_F(Placed, AZoneThatIsCutOffDoesNotTakeTheOthersEventsForGone) {
 
 TEST_F(Placed, AZoneThatCannotCallOutLosesItsTurns) {
   lay_out("xxxyyyzzz", 1);
-  launch({"run", 1}, {0});
-  at(10);
-  bar_calls("def", "abcghi");
-  expect_prompt_reports(10, 15, 4);
-  expect_prompt_reports(16, 35, 0.5);
+  expect_reports_to_recover("def", "abcghi", 35);
 }
 
 TEST_F(Placed, TwoPeersOfFiveThatCannotCallOutLoseTheirTurns) {
   lay_out("-----", 2);
-  launch({"run", 1}, {0});
-  at(10);
-  bar_calls("cd", "abe");
-  expect_prompt_reports(10, 15, 4);
-  expect_prompt_reports(16, 30, 0.5);
+  expect_reports_to_recover("cd", "abe", 30);
 }
 
 TEST_F(Placed, TheOthersKeepTheirTurnsBesideAZoneThatCannotBeCalled) {
   lay_out("xxxyyyzzz", 1);
-  launch({"run", 1}, {0});
-  at(10);
   stage.fabric.bars_reject = false;
-  bar_calls("abcghi", "def");
-  expect_prompt_reports(10, 15, 4);
-  expect_prompt_reports(16, 30, 0.5);
+  expect_reports_to_recover("abcghi", "def", 30);
 }
 
 TEST_F(Placed, SourcesFindTheSpansThoughAZoneThatTheyReachIsCutOff) {

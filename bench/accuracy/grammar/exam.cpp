@@ -165,7 +165,7 @@ bool has_its_like(const Exam& exam) {
          });
 }
 
-// Flaws in the telemetry, of kinds that leave the fault as plain as it was. The hand-written suite has the harder ones.
+// Flaws in the telemetry, of kinds that leave the fault as plain as it was. The fixed suite has the harder ones.
 void distort(Exam& exam, Random& random) {
   std::vector<std::string_view> names{"odd-events"};
   const bool slows = exam.kind == nullptr || exam.kind->course <= Course::begins;

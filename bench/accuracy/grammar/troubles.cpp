@@ -209,7 +209,7 @@ Maybe dependency_of_all(const Target& at) {
   return trouble;
 }
 
-// A fault of the hand-written suite.
+// A fault of the fixed suite.
 Maybe borrowed(const Target& at, std::string_view name) {
   const FaultKind& kind = fault_kind(name);
   const std::optional<WorkerId> feeder = feeder_of(at.victim, layout_of(at), at.healthy, at.random);

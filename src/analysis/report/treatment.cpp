@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "analysis/judge/cause.hpp"
 #include "analysis/report/phrases.hpp"
 #include "analysis/report/wording.hpp"
@@ -20,26 +22,21 @@ std::string runner_of(const Case& now, const Finding& finding) {
 }
 
 std::string advice_for_all_machines(const Finding& finding) {
-  const auto all = [&](std::string_view suffered, std::string_view remedy) {
-    return fmt::format("Most of the workers of {} {} for about {} of the time, and the work is no dearer. {}",
-                       stage_phrase(finding.op), suffered, in_percent(finding.cause_part), remedy);
+  struct Remedy {
+    Cause cause;
+    std::string_view suffered, advice;
   };
-  switch (finding.cause) {
-    case Cause::cpu_contention:
-      return all("waited for a core", "Find what competes with them, or give them more cores.");
-    case Cause::cpu_quota:
-      return all("were throttled", "Raise their CPU quota.");
-    case Cause::slow_core:
-      return all("lost their core to the hypervisor", "Check their hosts' CPU credits, or use other hosts.");
-    case Cause::memory:
-      return all("waited for pages from disk", "Give them more memory.");
-    case Cause::paused:
-      return all("stood still", "Find what stops their processes.");
-    case Cause::garbage_collection:
-      return all("were paused by the collector", "Check their heaps.");
-    default:
-      return "";
-  }
+  static constexpr Remedy kRemedies[] = {
+      {Cause::cpu_contention, "waited for a core", "Find what competes with them, or give them more cores."},
+      {Cause::cpu_quota, "were throttled", "Raise their CPU quota."},
+      {Cause::slow_core, "lost their core to the hypervisor", "Check their hosts' CPU credits, or use other hosts."},
+      {Cause::memory, "waited for pages from disk", "Give them more memory."},
+      {Cause::paused, "stood still", "Find what stops their processes."},
+      {Cause::garbage_collection, "were paused by the collector", "Check their heaps."}};
+  const auto* remedy = std::ranges::find(kRemedies, finding.cause, &Remedy::cause);
+  if (remedy == std::end(kRemedies)) return "";
+  return fmt::format("Most of the workers of {} {} for about {} of the time, and the work is no dearer. {}",
+                     stage_phrase(finding.op), remedy->suffered, in_percent(finding.cause_part), remedy->advice);
 }
 
 Treatment treatment_of(const Case& now, const Finding& finding, int windows) {
