@@ -126,4 +126,4 @@ which takes seconds. It would need slices split by worker among threads or peers
 | the cost inside a job | [the client library](../docs/client.md#cost), [Flink](../docs/flink.md), [MPI](../docs/mpi.md) |
 | `holdup analyze` | [traces](../docs/traces.md#speed) |
 | TLS | [the wire](../docs/wire-format.md#cost) |
-| reports while peers fail | [fault testing](../docs/fault-testing.md#figures) |
+| reports while peers fail | [fault testing](../docs/fault-testing.md#time-limits) |

@@ -11,16 +11,18 @@ A model that wrote none of the changes read every changed or removed line of `te
 
 Nobody else has checked these two edits.
 
-## Looser, and left so
+## Looser, and tightened later
 
-| test | what it lets through |
-|---|---|
-| `Usual.AHarmThatLengthensTheStepsOutlastsARestart` | A one-stage job whose records and steps both grow fivefold may be `fine`. The judge now takes that for larger batches, so the old test would contradict `Batches.LargerOnes*`. |
-| `check-exports` | The library may export `raise` and `kill`, and so take libc's place in a program that links it. |
-| `Tenancy::is_plainly_meant` | A vouch in doubt may be listed. After a close it allows that for 60 s, where the product takes 20; only a `Coordinated` story holds it to 20. It also excuses more early expiries. |
-| The check after a simulated restore | The first report that is owed is read from the restarted peers, so all of them could drop their oldest at start. A peer at seven eighths of its budget may drop any number of its oldest. |
-| The census of deleted reports | A peer's last report may go once it is too old to keep, which is fair. As before, it does not notice a job whose reports all vanish. |
-| `upgrade_faults.py` | The load is as before, but the span that may be late or partial has no limit, and every lost disk falls inside it. An entry marked `replaced` is excused in every window, and the relaunch uses the same worker numbers. |
+Another model, which wrote none of the first changes, tightened these.
+
+| test | what it let through | now |
+|---|---|---|
+| `Usual.AHarmThatLengthensTheStepsOutlastsARestart` | It no longer had a job of one stage. One whose records and steps both grow fivefold has only larger batches, so the old case would contradict `Batches.LargerOnes*`. | It also has two such jobs, whose steps grow fivefold with the same records and with twice as many. |
+| `check-exports` | The library may export `raise` and `kill`, and so take libc's place in a program that links it. | The fix of 465 needs both. `OwnSignals.*` demands the same results, `errno` and pending signals as from libc's. |
+| `Tenancy::is_plainly_meant` | After a close it let a vouch be in doubt for 60 s, where the product takes 20. That also excused more early expiries. | It allows 20 s. |
+| The check after a simulated restore | The first report that is owed was read from the restarted peers, so all of them could drop their oldest at start. A nearly full peer could drop any number. | It is read before each backup. A job may not vanish, and a nearly full peer keeps its backup's reports until the ledger says that it retired them. |
+| The census of deleted reports | It did not notice a job whose reports all vanish. | It does, unless the peer has set an unreadable file aside. Two of 60 seeds do that, and Healthy then demands the reports back. A peer's last report may still go once it is too old to keep, which is fair. |
+| `upgrade_faults.py` | The span that may be late or partial had no limit, and every lost disk fell inside it. An entry marked `replaced` was excused in every window, though the relaunch has the same worker numbers. | The span, and any report's delay, is at most 30 s. Two scenarios lose a second disk after it. A `replaced` entry is excused only after the relaunch, and if the report counts all that the worker sent. |
 
 ## As strict or stricter
 

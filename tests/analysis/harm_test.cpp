@@ -192,15 +192,20 @@ TEST(Usual, APaceThatIsAcceptedDuringAStopIsTakenOnceTheJobMoves) {
 }
 
 TEST(Usual, AHarmThatLengthensTheStepsOutlastsARestart) {
-  const auto loaded = [](Nanos from) {
-    return Ranks{[=](WorkerId, Nanos now) {
-      const int load = now < from ? 1 : 5;
-      return std::vector<Piece>{{"read", ms(1), 100}, {"compute", ms(300) * load, 100U * load}};
-    }};
-  };
-  const std::string before = report_bytes(loaded(ms(20'000)).write(40).cut(40)).back();
-  ASSERT_EQ(Json::parse(before)["health"]["state"], "slower");
-  EXPECT_THAT(answers(parsed(launch(loaded(0).write(60), 60, before)), 10), Each(testing::StartsWith("slower ")));
+  using Step = std::vector<Piece>;
+  // One stage whose records and time grow alike has only larger batches.
+  const std::vector<std::pair<Step, Step>> before_and_after{
+      {{{"read", ms(1), 100}, {"compute", ms(300), 100}}, {{"read", ms(1), 100}, {"compute", ms(1500), 500}}},
+      {{{"compute", ms(300), 100}}, {{"compute", ms(1500), 100}}},
+      {{{"compute", ms(300), 100}}, {{"compute", ms(1500), 200}}}};
+  for (const auto& steps : before_and_after) {
+    const auto loaded = [&](Nanos from) {
+      return Ranks{[=](WorkerId, Nanos now) { return now < from ? steps.first : steps.second; }};
+    };
+    const std::string before = report_bytes(loaded(ms(20'000)).write(40).cut(40)).back();
+    ASSERT_EQ(Json::parse(before)["health"]["state"], "slower");
+    EXPECT_THAT(answers(parsed(launch(loaded(0).write(60), 60, before)), 10), Each(testing::StartsWith("slower ")));
+  }
 }
 
 TEST(Rescale, AStragglerThatOutlastsOneStaysAFault) {

@@ -22,6 +22,7 @@ from testbed import FOUNDERS, PATIENCE_S, Bed, Setup
 DELAY_S = 2  # of one source, so that acknowledged events are in windows that are not sealed
 LOAD = busy_load(DELAY_S)
 SETTLED_S = 12  # longer than the grace, and than a span
+UNWATCHED_S = 30  # the most that an upgrade may take, and that a report of that time may be late
 
 
 @functools.cache
@@ -42,9 +43,19 @@ def switch(bed: Bed, *numbers: int) -> None:
     bed.start(*numbers)
 
 
+def is_only_the_old_launch(job: JobCheck, window: int, entry: Json) -> bool:
+    """It could not say goodbye, so it is listed until it expires. The new one, with its workers, lacks nothing."""
+    worker = entry["worker"]
+    counted = sum(row["events"] for row in job.reports[window]["workers"] if row["worker"] == worker)
+    return bool(entry.get("replaced")) and counted >= job.least[window, worker]
+
+
 @contextlib.contextmanager
-def upgrading(bed: Bed) -> Iterator[Json]:
-    """The block upgrades the peers. The job is then relaunched, and only the windows between may be late or partial."""
+def upgrading(bed: Bed, loses_disk: bool = False) -> Iterator[Json]:
+    """The block upgrades the peers. The job is then relaunched, and only the windows between may be late or partial.
+
+    With `loses_disk`, a disk is lost once the job is watched again.
+    """
     bed.go_on(SETTLED_S)
     old_engine = bed.peers[0].reports(bed.recorder.job)[0]["engine"]
     bed.recorder.replayers[old_engine] = last_release()
@@ -56,12 +67,22 @@ def upgrading(bed: Bed) -> Iterator[Json]:
     busy_load(DELAY_S, run="upgraded")(bed)
     watched_from = int(time.time()) + 2
     bed.go_on(GRACE_S + SETTLED_S)
+    if loses_disk:
+        bed.wait_healthy()
+        bed.wipe(1)
+        bed.start(1)
+        bed.go_on(SETTLED_S)
 
+    assert watched_from - unwatched_from <= UNWATCHED_S, f"the job was unwatched for {watched_from - unwatched_from} s"
     job = JobCheck(History.load([bed.directory]), bed.recorder.job, SAFE)
     for window, delay_s in job.delays_s().items():
+        assert delay_s <= UNWATCHED_S, f"window {window} was {delay_s:.1f} s late"
         if not unwatched_from <= window < watched_from and not job.waits_out_grace(window):
-            # The old launch could not say goodbye, so it is listed until it expires.
-            missing = [entry for entry in job.reports[window]["missing"] if not entry.get("replaced")]
+            missing = [
+                entry
+                for entry in job.reports[window]["missing"]
+                if not (window >= watched_from and is_only_the_old_launch(job, window, entry))
+            ]
             assert not missing and delay_s <= PROMPT.within_s, f"window {window}, {delay_s:.1f} s late, lacks {missing}"
     made = [report["engine"] for report in job.reports.values()]
     assert made == sorted(made) and made[0] < made[-1], f"the engine did not change once: {made}"
@@ -111,7 +132,7 @@ def upgraded_six_peers(bed: Bed) -> Json:
 
 @scenario(SAFE, OLD, LOAD)
 def upgraded_and_a_disk_lost_as_soon_as_healthy(bed: Bed) -> Json:
-    with upgrading(bed) as figures:
+    with upgrading(bed, loses_disk=True) as figures:
         switch(bed, *FOUNDERS)
         bed.wait_healthy()
         bed.wipe(0)
@@ -124,7 +145,7 @@ def upgraded_slowly_and_the_last_old_disk_lost(bed: Bed) -> Json:
     """Two old peers go on without the first, and then two new ones without the last."""
     bed.go_on(SETTLED_S)
     switch(bed, 2)
-    with upgrading(bed) as figures:
+    with upgrading(bed, loses_disk=True) as figures:
         switch(bed, 1)
         time.sleep(SETTLED_S)
         bed.wipe(0)

@@ -35,12 +35,17 @@ void Census::observe() {
   for (const Machine* machine : cluster_.members()) check_deletions(*machine);
 }
 
+store::ReportStore::Surplus Census::retired_reports(const Machine& machine) const {
+  const auto& contents = cluster_.stage.ledger.contents();
+  const auto record = contents.find(cluster::keys::retired_reports(machine.address));
+  if (record == contents.end()) return {};
+  return unpack<store::ReportStore::Surplus>(*record->second.value);
+}
+
 void Census::follow_ledger() {
   const auto& contents = cluster_.stage.ledger.contents();
   for (const Machine* machine : cluster_.members()) {
-    const auto record = contents.find(cluster::keys::retired_reports(machine->address));
-    if (record == contents.end()) continue;
-    for (const auto& [job, floor] : unpack<store::ReportStore::Surplus>(*record->second.value))
+    for (const auto& [job, floor] : retired_reports(*machine))
       disks_[machine].reports_retired[job] = std::max(disks_[machine].reports_retired[job], floor);
   }
   for (const Job& job : cluster_.jobs) {
@@ -112,12 +117,15 @@ void Census::check_deleted_reports(const Machine& machine) {
     const auto held = machine.boot()->reports.range(job.name).value_or(store::ReportStore::Range{});
     const store::ReportStore::Range had = std::exchange(seen.reports[job.name], held);
     if (had.first == 0 || held.first == had.first || !cluster_.oracle.serves(machine, job.name)) continue;
+    // A job's only file may have been set aside, which `check_healthy` demands back.
+    const auto is_aside = [](const std::string& name) { return name.starts_with("unreadable-"); };
+    if (held.first == 0 && std::ranges::any_of(machine.disk.list(), is_aside)) continue;
     const auto& reports = cluster_.oracle.reports(job.name);
     const auto owed = reports.lower_bound(std::max(had.first, seen.reports_retired[job.name]));
     // Its very last may have been only deferred when it died, and need not be filed once it is too old to keep.
     const WindowId too_old = window_at(cluster_.stage.world.now()) - machine.settings.reports.windows;
     const WindowId last = had.last < too_old ? had.last - 1 : had.last;
-    if (owed != reports.end() && owed->first <= last && owed->first < held.first)
+    if (owed != reports.end() && owed->first <= last && (held.first == 0 || owed->first < held.first))
       break_promise(fmt::format("{} has deleted reports that were not retired", machine.address), job.name,
                     owed->first);
   }

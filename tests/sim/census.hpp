@@ -21,6 +21,8 @@ class Census {
   // The reports that it may lack, whatever its room: those that no member has, once all keepers but one have had them
   // retired; and those that are past its own limit of age, once any peer has.
   store::ReportStore::Surplus excused_reports(const Machine& machine) const;
+  // As the ledger says just now.
+  store::ReportStore::Surplus retired_reports(const Machine& machine) const;
   // The machine's disk has been replaced.
   void forget(const Machine& machine) { disks_[&machine] = {disks_[&machine].short_at}; }
 

@@ -9,6 +9,7 @@ namespace {
 constexpr Nanos kClocksAgreeWithin = 5 * kMillisecond;
 constexpr Nanos kDismissedWithin = 5 * kSecond;
 constexpr Nanos kLingersAfterItsCoordinator = 60 * kSecond;
+constexpr Nanos kDoubtedAfterAClose = 20 * kSecond;
 
 bool was_sent_away(const History::Vouch& vouch) { return vouch.is_dismissed() && !vouch.released; }
 
@@ -60,6 +61,19 @@ bool Tenancy::was_told(const History::Vouch& vouch, Nanos time, WindowId window)
          (report == reports_.end() || !report->second.manifest.spec.given_up);
 }
 
+std::vector<Tenancy::Overlap> Tenancy::overlaps(const Tenant& tenant, const History::Vouch& vouch) const {
+  std::vector<Overlap> found;
+  bool is_later = false;
+  for (const History::Vouch& other : history_.vouches) {
+    if (&other == &vouch) {
+      is_later = true;
+    } else if (const Tenant* there = tenant_of(other, tenant.process)) {
+      found.push_back({&other, there, is_later});
+    }
+  }
+  return found;
+}
+
 bool Tenancy::is_known_user(const Tenant& tenant, const History::Vouch& vouch, Nanos time) const {
   const WindowId before = window_at(time) - 1;
   return &tenant == &tenants_of(vouch).front() && is_plainly_meant(tenant, vouch, before) &&
@@ -71,12 +85,10 @@ bool Tenancy::is_known_user(const Tenant& tenant, const History::Vouch& vouch, N
 bool Tenancy::may_be_meant(const Tenant& tenant, const History::Vouch& vouch, WindowId window) const {
   const bool had_left = window_at(tenant.left) < window_at(vouch.began - kSliceLength);
   if (had_left) return false;
-  bool is_later = false;
-  for (const History::Vouch& other : history_.vouches) {
-    is_later |= &other == &vouch;
-    const Tenant* there = &other == &vouch ? nullptr : tenant_of(other, tenant.process);
-    if (there == nullptr) continue;
-    if (is_later) {
+  for (const Overlap& overlap : overlaps(tenant, vouch)) {
+    const History::Vouch& other = *overlap.vouch;
+    const Tenant* there = overlap.tenant;
+    if (overlap.is_later) {
       const bool came_for_it = vouch.is_dismissed() && vouch.until <= other.began && other.began <= tenant.opened;
       if (came_for_it && other.coordinator == vouch.coordinator &&
           (window < window_at(tenant.opened) || was_told(other, other.began, window_at(tenant.opened))))
@@ -97,12 +109,10 @@ bool Tenancy::may_be_meant(const Tenant& tenant, const History::Vouch& vouch, Wi
 
 bool Tenancy::is_plainly_meant(const Tenant& tenant, const History::Vouch& vouch, WindowId window) const {
   if (tenant.left <= vouch.began) return false;
-  bool is_later = false;
-  for (const History::Vouch& other : history_.vouches) {
-    is_later |= &other == &vouch;
-    const Tenant* there = &other == &vouch ? nullptr : tenant_of(other, tenant.process);
-    if (there == nullptr) continue;
-    if (is_later) {
+  for (const Overlap& overlap : overlaps(tenant, vouch)) {
+    const History::Vouch& other = *overlap.vouch;
+    const Tenant* there = overlap.tenant;
+    if (overlap.is_later) {
       const Nanos opened_by = tenant.opened + kClocksAgreeWithin;
       const bool had_ended =
           (vouch.is_dismissed() && vouch.until <= opened_by) || !was_told(vouch, other.began, window_at(other.began));
@@ -120,7 +130,8 @@ bool Tenancy::is_plainly_meant(const Tenant& tenant, const History::Vouch& vouch
     if (had_ended && other.coordinator != vouch.coordinator &&
         std::max(vouch.coordinator->coordinated_from, other.began) < vouch.began)
       return false;
-    const bool may_be_stopping = other.released && window_start(window) < vouch.began + kLingersAfterItsCoordinator;
+    const bool may_be_stopping =
+        other.released && window_start(window) < vouch.began + kDoubtedAfterAClose + kClocksAgreeWithin;
     const bool was_its_user = !was_sent_away(other) || there->opened < other.until;
     if (left_soon || may_be_stopping || (was_its_user && !can_repeat(vouch, other, -kClocksAgreeWithin))) return false;
   }

@@ -32,6 +32,14 @@ class Tenancy {
   bool was_told(const History::Vouch& vouch, Nanos time, WindowId window) const;
 
  private:
+  // Another vouch whose block the same process has used.
+  struct Overlap {
+    const History::Vouch* vouch = nullptr;
+    const Tenant* tenant = nullptr;
+    bool is_later = false;
+  };
+
+  std::vector<Overlap> overlaps(const Tenant& tenant, const History::Vouch& vouch) const;
   // Whether the cluster knew at that time that the vouch was this process's, and that the process ran.
   bool is_known_user(const Tenant& tenant, const History::Vouch& vouch, Nanos time) const;
 

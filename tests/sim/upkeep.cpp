@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "cluster/records.hpp"
 #include "peer/hazards.hpp"
 #include "peer/retrieval.hpp"
@@ -285,7 +287,8 @@ class Upkeep {
 
   struct Backups {
     std::map<Machine*, Disk::Image> disks;
-    LedgerServer ledger;  // as of one of those
+    std::map<std::string, std::map<const Machine*, WindowId>> first_reports;  // by job
+    LedgerServer ledger;                                                      // as of one of those
   };
 
   Backups back_up_in_turn() {
@@ -294,6 +297,7 @@ class Upkeep {
     const Machine* last_member = &any_machine();
     for (Machine* machine : cluster_.members()) {
       pass(random_.between(0, 3000) * kMillisecond);
+      for (const auto& held : machine->boot()->reports.jobs()) backups.first_reports[held.job][machine] = held.first;
       machine->kill();
       backups.disks[machine] = machine->disk.image();
       if (machine == last_member) backups.ledger = stage_.ledger;
@@ -301,6 +305,15 @@ class Upkeep {
       await_healthy();
     }
     return backups;
+  }
+
+  // A peer that is short of room need not fetch older reports, but keeps those of its backup until it retires them.
+  WindowId first_owed(const Machine& machine, const std::string& job,
+                      const std::map<const Machine*, WindowId>& firsts) const {
+    if (machine.has_room_for_reports()) return std::ranges::min(std::views::values(firsts));
+    const WindowId held = machine.boot()->reports.range(job).value().first;
+    if (!firsts.contains(&machine)) return held;
+    return std::min(held, std::max(firsts.at(&machine), census_.retired_reports(machine)[job]));
   }
 
   // It ends the run, as neither the oracle nor the census can follow the ledger back.
@@ -313,25 +326,23 @@ class Upkeep {
     stage_.ledger = backups.ledger;
     if (random_.one_in(2)) stage_.ledger.mark_restored();  // disk images leave no mark
     is_restored_ = true;
-    std::map<std::string, WindowId> earliest, latest;
+    std::map<std::string, WindowId> latest;
     for (Machine* machine : cluster_.members()) {
       machine->disk.restore(backups.disks.at(machine));
       machine->start();
-      for (const auto& held : machine->boot()->reports.jobs()) {
-        earliest[held.job] = std::min(earliest.try_emplace(held.job, held.first).first->second, held.first);
-        latest[held.job] = std::max(latest[held.job], held.last);
-      }
+      for (const auto& held : machine->boot()->reports.jobs()) latest[held.job] = std::max(latest[held.job], held.last);
     }
     // As the manual says. The ledger may name events that were written after their holders' backups.
     const Machine& oldest = *cluster_.members().front();
     order_until(peer::Order::give_up, oldest,
                 [&, now = window_at(stage_.world.now())] { return record(oldest).given_up_through >= now; });
     await("Healthy", [&] { return cluster_.healthy(); });
-    for (const auto& [job, last] : latest) {
+    for (const auto& [job, firsts] : backups.first_reports) {
+      const WindowId last = latest[job];
+      require(last != 0, job, firsts.begin()->second, "promise 2: no peer has the reports that a backup had");
       for (const Machine* machine : cluster_.members()) {
         if (!machine->status()->serves(job)) continue;
-        const WindowId first =
-            machine->has_room_for_reports() ? earliest.at(job) : machine->boot()->reports.range(job).value().first;
+        const WindowId first = first_owed(*machine, job, firsts);
         for (const auto& [window, report] : cluster_.oracle.reports(job)) {
           require(window < first || window > last ||
                       pack(machine->boot()->reports.read(job, window, 1)) == pack(std::vector{report.published}),
