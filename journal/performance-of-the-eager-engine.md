@@ -126,4 +126,64 @@ which takes seconds. It would need slices split by worker among threads or peers
 | the cost inside a job | [the client library](../docs/client.md#cost), [Flink](../docs/flink.md), [MPI](../docs/mpi.md) |
 | `holdup analyze` | [traces](../docs/traces.md#speed) |
 | TLS | [the wire](../docs/wire-format.md#cost) |
-| reports while peers fail | [fault testing](../docs/fault-testing.md#time-limits) |
+
+## Faults on separate machines
+
+Three peers with TLS and two recorders ran on 2-core AMD EPYC virtual machines, at `ee533c9`, with 40 workers and 4M events a second. Traffic went through
+tunnels, and the faults came from outside the machines. Every promise was kept, and every report replayed to the same bytes.
+
+| faults | reports | partial | slowest |
+|---|---|---|---|
+| Nine minutes of 32 random faults, one at a time | 541 | 0 | 1.4 s |
+| Three power cuts of all peers at once, of 20, 2 and 8 s | 111 | 6 | 23.0 s |
+
+The 32 were 14 partitions (whole, one-way, between two peers, and from the sources), 4 pauses, 6 power cuts that dropped unsynced writes (4 also emptied the disk),
+3 disks held to 20 operations a second, and 5 links with delay and loss, or 2 Mbit/s. A cut of all peers cost on average 1.5 s of events that had not been
+acknowledged, and the reports said so.
+
+## Faults under load
+
+From `tests/faults/run_faults.py NAME --seed 3` at `ee533c9`, on a 32-core AMD EPYC virtual machine with other work, and load averages of 10 to 42.
+Peers and sources shared 14 cores in the scenarios under load, and six in the lighter ones. Every figure is one run.
+
+The longest times from a window's close to its report, with a fault of 10 or 12 s, are below. `peak` is 400 workers, or 60M events a second.
+In lock step the workers' paths never merge, which costs the most. No live worker was missing from any report.
+
+| scenario | longest | limit |
+|---|---|---|
+| `peak_leader_killed` | 1.5 s | 3 s |
+| `peak_leader_paused` | 1.5 s | 3 s |
+| `peak_leader_cut_off` | 1.7 s | 3 s |
+| `peak_leader_ten_times_slower` | 1.5 s | 3 s |
+| `peak_in_lock_step_leader_killed` | 1.7 s | 3 s |
+| `quarter_in_lock_step_leader_killed` | 1.1 s | 3 s |
+| `peak_leader_killed_and_a_worker_silent` | 7.4 s | 10 s |
+| `many_jobs_and_one_peer_failing` | 0.9 s | 10 s |
+
+In the `peak` and `quarter` backlogs a peer has 1.9 GB for segments, a quarter of a minute's worth at peak, and a process of 80 workers has a 3 GiB buffer.
+
+| scenario | until reports are within 3 s again | limit | partial reports |
+|---|---|---|---|
+| `peak_paused_for_a_minute` | 32.0 s | 60 s | 0 |
+| `peak_dead_for_a_minute` | 21.9 s | 60 s | 2 |
+| `quarter_paused_for_a_minute` | 5.5 s | 15 s | 0 |
+| `quarter_dead_for_a_minute` | 4.8 s | 15 s | 2 |
+| `quarter_in_lock_step_paused_for_a_minute` | 7.2 s | 15 s | 0 |
+| `quarter_in_lock_step_dead_for_a_minute` | 6.8 s | 15 s | 2 |
+| `many_jobs_make_up_for_a_pause`: 128 jobs, paused for 15 s | 9.0 s, or 14.1 s on six cores | 15 s | 0 |
+
+In `overload` the peers needed 1.13 cores and got 0.38 for a minute. Of 81 reports 49 were partial, and the largest peer's memory peaked at 896, 1,061 and 1,083 MB in
+the three thirds. Reports were within 3 s again 2.9 s after the overload ended, and became complete by themselves.
+
+`cost_to_the_job` runs one thread at about 150,000 events a second, with a 1 MiB buffer and a 6 MiB ring. The thread never went to sleep, and the counters added up exactly.
+
+| the analyzer is | the thread is slower by | the shipper takes | memory grows by | `holdup_open` takes | `holdup_close` takes |
+|---|---|---|---|---|---|
+| hung | 0.23% | 0.5% of a core | 7.6 MB | 3 ms | 2 ms |
+| dead | 0.09% | 0.5% | 8.1 MB | 5 ms | 2 ms |
+| refusing | 0.27% | 0.6% | 9.2 MB | 9 ms | 3 ms |
+
+The thread records for only half of that time, and the shipper's share is of all of it.
+
+`soak --seed 70725` ran for 30 minutes on two cores: 165 faults at 320,000 events a second, all 1,808 reports complete, and 1.4 s at worst. With 100 MB for raw events,
+1,750 of them were replayed. In its thirds the largest peer with its ledger member peaked at 141, 167 and 169 MB of memory, and at 233 to 234 MB of disk.

@@ -9,7 +9,7 @@ The figures are of one recording each.
 | After a straggler in the SQL join had recovered, `skew` on it for 6 reports. | The debt ran out before the queue did. It was halved in a window in which all subtasks were catching up at the same rate. | A debt is reckoned half as large again, and fades slowly while the worker has no time to spare. One that is too large is forgotten as soon as the worker has. | None. |
 | The last window of a freeze was `starved`, naming a source in the other TaskManager. | The thawed process sent its empty slices in time, so nobody was silent. | A worker that was the silent culprit stays so for a window in which it has no events, if the job is still halted. | `silent_worker` |
 | A hot key that kept its subtask 100% busy was named after 7 windows. In another run it was dropped again for 3. | A buffer's wait for the flush timer is traced to the last run before it, which seldom is the hot subtask's doing. So few paths led there. | A worker that has newly run out of time, while its like have not, counts with its busy time. | Named after 2, and kept. |
-| A job that came back after a lost TaskManager was `restarting` for 27 reports, which hid its hot key. | New in this round: a life that has not ended is now carried into the next generation, and its replacement counted as one more restart. | Replacing such a life is part of the launch. | `skew` |
+| A job that came back after a lost TaskManager was `restarting` for 27 reports, which hid its hot key. | A late fix caused it: a life that has not ended is now carried into the next generation, and its replacement counted as one more restart. | Replacing such a life is part of the launch. | `skew` |
 
 **What failed.** At first any worker that had newly run out of time counted with its busy time. That accused a consumer for which nobody waits, and TaskManagers
 in a stage that had become dearer as a whole. So it must send or mark outputs, and its like must have time left.

@@ -1,6 +1,6 @@
 # Late reports (49, 50, 54)
 
-**Found** in runs on separate machines and under CPU quotas, before this round. Every run here had three cores of a machine whose load average was 130 to 280.
+**Found** in runs on separate machines and under CPU quotas, before these fixes. Every run here had three cores of a machine whose load average was 130 to 280.
 
 ## Losing a peer at peak load (49)
 

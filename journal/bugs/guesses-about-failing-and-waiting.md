@@ -1,6 +1,6 @@
 # Wrong guesses about failing and waiting
 
-**Found by** the tester of the connectors. The first three came with fixes of this round. Each test was seen failing, and the tester's scripts now pass.
+**Found by** the tester of the connectors. The first three came with other fixes. Each test was seen failing, and the tester's scripts now pass.
 
 | how it showed | cause | fix | test |
 |---|---|---|---|

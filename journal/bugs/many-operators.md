@@ -1,6 +1,6 @@
 # A job with thousands of operators on every worker had no report for a minute
 
-**Found by** the tester of the workers' lives, as a lead: 400 workers that each run 4,000 operators, on 3 GB peers. That is 1.6M instances, where the brief has 2,500.
+**Found by** the tester of the workers' lives, as a lead: 400 workers that each run 4,000 operators, on 3 GB peers. That is 1.6M instances, where the goal is 2,500.
 It reproduced at once. The first busy window took 30 s.
 
 | cause | fix |

@@ -314,7 +314,7 @@ TEST_F(Measured, AWalkThatIsStoppedLeavesItsSliceDecoded) {
   EXPECT_EQ(slice.memory_bytes(), decoded);
 }
 
-// Bug 52, which is open: every stage has a row for each declared worker, so a job that runs few falls behind as if all
+// An open bug: every stage has a row for each declared worker, so a job that runs few falls behind as if all
 // ran.
 TEST(Survey, GrowsOnlyWithTheWorkersThatRun) {
   const auto bytes = [](std::uint32_t declared) {

@@ -244,7 +244,7 @@ def more_connections_than_files_without_credentials(bed: Bed) -> None:
 
 @scenario(PROMPT, alone=True, breaks="late")
 def shippers_share_the_peers_core(bed: Bed) -> None:
-    """Expected to be late (bug 57): the kernel gives each of a job's idle shippers as much time as a peer's thread."""
+    """Expected to be late: the kernel gives each of a job's idle shippers as much time as a peer's thread."""
     cores = os.sched_getaffinity(0)
     confine_peers(bed, {min(cores)})
     os.sched_setaffinity(0, {min(cores)})

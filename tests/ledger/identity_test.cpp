@@ -119,7 +119,7 @@ TEST_F(Identities, RetiredFoundersOnEmptyDisksJoinTheLedgerThatReplacedThem) {
   for (const int peer : {0, 1, 2}) EXPECT_THAT(cluster[peer].contents(), ElementsAre(Pair("history", "real")));
 }
 
-// Expected to fail (bug 111): nothing on three empty disks tells this from a first start.
+// Expected to fail: nothing on three empty disks tells this from a first start.
 TEST_F(Identities, RetiredFoundersThatNoMemberReachesFoundNoLedger) {
   retire_the_founders();
   cluster.kill({3, 4, 5});

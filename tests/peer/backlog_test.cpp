@@ -72,7 +72,7 @@ TEST_F(Backlog, ALateWindowCostsNoMoreThanAFreshOne) {
   expect_no_dearer();
 }
 
-// Bug 50, which is open. Reports come in order, so that of a fault's first window waits for all of the backlog.
+// An open bug. Reports come in order, so that of a fault's first window waits for all of the backlog.
 TEST_F(Backlog, AFaultThatBeginsAsAnOverloadEndsIsReportedInTenSeconds) {
   start_job();
   pause_all(20 * kSecond);
