@@ -47,7 +47,7 @@ def listed_from_now(cluster: Cluster, job: str) -> list[Json]:
 @pytest.mark.parametrize(
     "case",
     ["pipeline", "forking", "coroutine", "look-around", "subreaper", "no-files", "raise-again", "kill-again"]
-    + ["exit", "exit-with-statics", "exit-with-one-arena", "exit-after-close"],
+    + ["await-and-raise", "await-and-unblock", "exit", "exit-with-statics", "exit-with-one-arena", "exit-after-close"],
 )
 def test_a_stop_is_the_same_and_is_no_crash(shared_cluster: Cluster, program: Path, case: str) -> None:
     plain = stop([program, case, case], shared_cluster.environment | {"HOLDUP_DISABLE": "1"})
@@ -167,13 +167,41 @@ def test_a_sigterm_to_one_thread_is_no_crash(shared_cluster: Cluster) -> None:
     assert listed_from_now(shared_cluster, "one-thread")[0].get("terminated")
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a raised SIGTERM counts as fatal for half a second")
 def test_a_crash_just_after_the_job_took_its_own_sigterm_is_no_stop(shared_cluster: Cluster) -> None:
     ending = (
         "signal.pthread_sigmask(signal.SIG_BLOCK, {15}); signal.raise_signal(15); signal.sigwait({15}); os._exit(1)"
     )
     launched(shared_cluster, "awaited", ending, [])
     assert not listed_from_now(shared_cluster, "awaited")[0].get("terminated")
+
+
+def test_nor_is_one_after_it_woke_its_waiting_thread_with_kill(shared_cluster: Cluster, program: Path) -> None:
+    assert subprocess.run([program, "wake-and-crash", "woken"], env=shared_cluster.environment).returncode == 1
+    assert listed_from_now(shared_cluster, "woken") == [{"worker": 0, "reason": "silent"}]
+
+
+@pytest.mark.parametrize("sanitizer", [[], ["-fsanitize=address"]], ids=["plain", "sanitized"])
+def test_raise_and_kill_do_the_same_wherever_the_library_is_linked(
+    shared_cluster: Cluster, tmp_path: Path, sanitizer: list[str]
+) -> None:
+    library, watcher = ROOT / "build/libholdup.so.0", tmp_path / "libwatcher.so"
+    gcc = ["gcc", f"-I{ROOT}/include", f"-Wl,--no-as-needed,-rpath,{library.parent}"]
+    gcc.append(f"{ROOT}/tests/data/client/own_signals.c")
+    subprocess.run([*gcc, "-shared", "-fPIC", "-o", watcher], check=True)
+
+    def output(*libraries: object) -> str:
+        subprocess.run([*gcc, *sanitizer, "-DPROGRAM", *map(str, libraries), "-o", tmp_path / "main"], check=True)
+        environment = shared_cluster.environment | {"ASAN_OPTIONS": "detect_leaks=0"}
+        return subprocess.check_output(tmp_path / "main", env=environment, text=True)
+
+    plain = output(watcher, "-lc", library)  # the C library comes first, so holdup's own are not called
+    assert "kill 15\nhandled 15\n0, errno 33\n" in plain
+    assert output(library, watcher) == output(watcher, library) == plain
+
+
+def test_the_bindings_raise_signal_can_be_sent_to_another_process(shared_cluster: Cluster) -> None:
+    ending = "import pickle; print(pickle.loads(pickle.dumps(signal.raise_signal)) is signal.raise_signal, flush=True)"
+    assert launched(shared_cluster, "pickled", ending, []) == "True\nTrue\n"
 
 
 @needs_root

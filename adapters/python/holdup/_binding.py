@@ -140,6 +140,7 @@ def _close_jobs_at_os_exit() -> None:
     """A child of `multiprocessing` ends with os._exit, which the library cannot see. Nothing else knows its status."""
     os_exit = os._exit
 
+    @functools.wraps(os_exit)
     def close_and_exit(status: int) -> NoReturn:
         try:
             for job in list(_open_jobs):
@@ -149,6 +150,7 @@ def _close_jobs_at_os_exit() -> None:
         finally:
             os_exit(status)
 
+    close_and_exit.__module__ = "os"  # where pickle looks for it
     os._exit = close_and_exit
 
 
@@ -164,6 +166,7 @@ def _tell_of_raised_stops() -> None:
         else:
             raise_signal(*arguments)
 
+    raise_through_library.__module__ = "signal"  # where pickle looks for it
     signal.raise_signal = raise_through_library
 
 

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "base/fork_gate.hpp"
+#include "client/process/blocked_signals.hpp"
 #include "client/process/exit_detector.hpp"
 #include "client/process/job.hpp"
 #include "client/process/standby.hpp"
@@ -181,8 +182,9 @@ bool put_off_for_exit_status(ExitAction action) {
 }
 
 void note_raised_sigterm() {
-  with_open_jobs(Clock::now() + kLongestRaiseWait, [](const std::set<Job*>& jobs) {
-    for (Job* job : jobs) job->tripwire().note_raise();
+  const BlockedSignals blocked;  // a handler might never return, and so keep the lock
+  with_open_jobs(Clock::now() + kLongestRaiseWait, [&](const std::set<Job*>& jobs) {
+    for (Job* job : jobs) job->tripwire().note_raise(sigismember(&blocked.before(), SIGTERM) == 1);
   });
 }
 

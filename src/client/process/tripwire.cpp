@@ -30,11 +30,6 @@ sigset_t only_signal(int number) {
   return one;
 }
 
-bool sigterm_has_default_action() {
-  struct sigaction action {};
-  return sigaction(SIGTERM, nullptr, &action) == 0 && action.sa_handler == SIG_DFL;
-}
-
 // Going past that limit would raise SIGXFSZ.
 bool may_have_file_of(std::size_t bytes) {
   rlimit file_size{};
@@ -42,6 +37,12 @@ bool may_have_file_of(std::size_t bytes) {
 }
 
 }  // namespace
+
+Tripwire::Action Tripwire::sigterm_action() {
+  struct sigaction action {};
+  sigaction(SIGTERM, nullptr, &action);
+  return {action.sa_handler, action.sa_flags};
+}
 
 Tripwire::Tripwire(wire::Runtime& runtime, std::string job)
     : runtime_(runtime),
@@ -75,8 +76,10 @@ void Tripwire::note_stop() {
   if (words_ != nullptr) std::atomic_ref(words_->exits_as_stopped).store(1);
 }
 
-void Tripwire::note_raise() {
-  if (words_ != nullptr && getpid() == process_ && sigterm_has_default_action()) ++std::atomic_ref(words_->raises);
+void Tripwire::note_raise(bool is_blocked) {
+  if (words_ == nullptr || getpid() != process_ || !sigterm_has_default_action()) return;
+  job_takes_sigterm_ = is_blocked && !action_has_changed_ && sigterm_action() == first_action_;
+  if (!job_takes_sigterm_) ++std::atomic_ref(words_->raises);
 }
 
 void Tripwire::forget_old_raises(Nanos now) {
@@ -95,6 +98,7 @@ void Tripwire::renew(Courier& courier) {
   const Nanos now = runtime_.loop().now();
   std::atomic_ref(words_->second).store(1 + (now - began_) / kSecond);
   forget_old_raises(now);
+  if (sigterm_action() != first_action_) action_has_changed_ = true;
   for (Line& line : lines_) {
     if (line.dialling || now < line.due) continue;
     if (line.socket) renew(line, courier);
@@ -182,7 +186,7 @@ void Tripwire::watch(int signals) {
       if (!is_pending()) break;
       poll(words_->polled.data(), words_->polled.size(), kBriefBlockMs);
     }
-    if (sigterm.revents != 0 && sigterm_has_default_action()) poll(&dismissal, 1, kBriefBlockMs);
+    if (!job_takes_sigterm_ && sigterm.revents != 0 && sigterm_has_default_action()) poll(&dismissal, 1, kBriefBlockMs);
     sigterm.revents = 0;
     while (is_pending() && (sigterm_has_default_action() || Clock::now() >= blocked_from))
       poll(&dismissal, 1, kBriefBlockMs);

@@ -14,7 +14,9 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <csignal>
 #include <thread>
+#include <utility>
 
 #include "base/descriptor.hpp"
 #include "client/delivery/courier.hpp"
@@ -36,8 +38,9 @@ class Tripwire {
   // The process exits with the status of a stop, and the shipper may be unable to say so.
   void note_stop();
   // The process is about to send itself SIGTERM. The watcher cannot see a signal to another thread, and may miss one
-  // that was sent while it was blocked, as it is in its own handler.
-  void note_raise();
+  // that the caller has blocked, as it has in its own handler. A blocked signal is taken for a stop only if the job has
+  // changed the signal's action, as it does in order to die. Otherwise the job means to take it, as with `sigwait`.
+  void note_raise(bool is_blocked);
   // In a child of fork, which would otherwise keep the connections open after its parent's death.
   void leave_to_parent();
 
@@ -46,6 +49,10 @@ class Tripwire {
   void disarm();
 
  private:
+  using Action = std::pair<sighandler_t, int>;  // with its flags
+  static Action sigterm_action();
+  static bool sigterm_has_default_action() { return sigterm_action().first == SIG_DFL; }
+
   // The connection to one peer that has the will.
   struct Line {
     Descriptor socket;
@@ -73,6 +80,8 @@ class Tripwire {
   std::array<Line, 2> lines_;  // so that a stop is told though one peer fails
   const Nanos began_;
   const pid_t process_ = getpid();  // a child may share the words
+  const Action first_action_ = sigterm_action();
+  std::atomic<bool> action_has_changed_{false}, job_takes_sigterm_{false};
   std::uint16_t raises_seen_ = 0;
   Nanos raise_seen_at_ = 0;
 };

@@ -82,6 +82,22 @@ void kill_again(int number) {
   kill(getpid(), number);
 }
 
+// As in a server, one thread waits for the signal.
+void await_sigterm(std::string_view which) {
+  sigset_t sigterm;
+  sigemptyset(&sigterm);
+  sigaddset(&sigterm, SIGTERM);
+  pthread_sigmask(SIG_BLOCK, &sigterm, nullptr);
+  work(open_worker());
+  if (which == "wake-and-crash") kill(getpid(), SIGTERM), usleep(20'000);
+  int number = 0;
+  sigwait(&sigterm, &number);
+  if (which == "wake-and-crash") usleep(200'000), _exit(1);
+  if (which == "await-and-raise") raise_again(number);
+  pthread_sigmask(SIG_UNBLOCK, &sigterm, nullptr);
+  std::raise(number);
+}
+
 // Its stack ends in a dummy return address, as those of coroutine libraries do.
 void end_in_coroutine() {
   static std::jmp_buf scheduler;
@@ -143,6 +159,7 @@ int main(int, char** arguments) {
   if (which == "no-files") setrlimit(RLIMIT_FSIZE, &none);
   if (which == "subreaper") prctl(PR_SET_CHILD_SUBREAPER, 1);
   if (which == "pipeline") std::thread(commit_at_end_of_input).join();
+  if (which.starts_with("await") || which == "wake-and-crash") await_sigterm(which);
   if (which == "coroutine") end_in_coroutine();
   if (which == "look-around" || which == "subreaper") look_around();
   if (which != "forking") work_for_ever(open_worker());
