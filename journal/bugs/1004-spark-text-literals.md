@@ -12,4 +12,4 @@ The plan itself would be exact, but Spark keeps it for a listener only while the
 
 **Cost.** Queries from one call site that differ only in aliases, in text or in words such as `AND` now share a stage, as those that differ in numbers did.
 
-**Left.** A table for each tenant still gives each its own stage. So does a literal that reads like code, such as `acme#1`.
+**Left.** [Tables and lambdas](1065-spark-lambdas-and-tables.md) were fixed later.
