@@ -168,8 +168,28 @@ def test_a_job_that_finalizes_has_ended_only_if_it_succeeds(bench: Bench, how: s
         assert not last["missing"]
 
 
-def test_a_rank_that_raises_is_missing_while_the_others_go_on(bench: Bench) -> None:
-    script = "import sys; from mpi4py import MPI; 1 / (MPI.COMM_WORLD.rank - 2); sys.stdin.read()"  # rank 0's is open
+unseen = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Python tells nobody the status before it exits")
+
+
+@pytest.mark.parametrize(
+    "failing, succeeding",
+    [
+        ("1 / 0", "pass"),
+        ("sys.exit(1)", "with contextlib.suppress(SystemExit): sys.exit(1)"),
+        ("try: sys.exit('no input')\n    finally: print()", "atexit.register(lambda: sys.exit(1)); sys.exit()"),
+        pytest.param("raise SystemExit(1)", "raise SystemExit(0)", marks=unseen),
+    ],
+    ids=["traceback", "status", "text", "raise"],
+)
+def test_a_rank_that_raises_is_missing_while_the_others_go_on(bench: Bench, failing: str, succeeding: str) -> None:
+    script = f"""import atexit, contextlib, sys
+from mpi4py import MPI
+if MPI.COMM_WORLD.rank == 2:
+    {failing}
+if MPI.COMM_WORLD.rank == 1:
+    {succeeding}
+sys.stdin.read()  # rank 0's is open
+"""
     environment = os.environ | SETTINGS | ON_THIS_MACHINE | recording(bench.job, bench.cluster.address)
     command = ["timeout", "-k", "5", "100", *OPEN_MPI, "-n", "3", PYTHON, "-c", script]
     with subprocess.Popen(command, env=environment, stdin=subprocess.PIPE):
