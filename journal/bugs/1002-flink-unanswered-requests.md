@@ -15,4 +15,8 @@ I rejected two simpler measures by arithmetic, without running them. The oldest 
 
 **Cost.** Each request enters and leaves a concurrent set, which was not measured.
 
-**Left.** A service that hangs from a subtask's first requests on is not seen until they time out or the queue fills.
+**A hang from a subtask's first request** was left at first. It is the usual sequel, as a timeout restarts the job. A JVM now remembers each vertex's longest recent answer, and a new subtask's requests are overdue against that.
+`test_a_service_that_hangs_from_the_first_request_after_a_restart_is_late` failed without it. No live restart was run.
+
+**Left.** A TaskManager that has never had an answer for the vertex still tells nothing until requests time out or the queue fills. If it told their age, the judge would learn that as the usual of a service that always takes 30 s,
+and then page for its answers. `test_a_service_that_hangs_from_a_task_managers_first_request_is_late` is expected to fail.

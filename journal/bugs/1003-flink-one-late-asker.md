@@ -14,4 +14,5 @@ The script now gives no all-clear in 39 reports.
 
 **Cost.** The stored past of the unreleased engine holds up to 32 late askers for each stage.
 
-**Left.** An asker that was always slow hides another that becomes no more than twice as slow as it.
+**Left.** An asker that was always slow hides another that becomes no more than twice as slow as it. `Replies.ThatWereAlwaysSlowForOneDoNotHideAnother` is expected to fail.
+Two more rules were rejected on paper. A usual for each rank among the askers blames the one that was always slow when others miss their caches in turn. A list of the slow askers pages for ever after a rescale adds one.

@@ -1,6 +1,7 @@
 // An outside system that answers asynchronous requests late, so that no worker waits for it.
 #include <gmock/gmock.h>
 
+#include "analysis/open_bugs.hpp"
 #include "analysis/script.hpp"
 
 namespace holdup::analysis {
@@ -79,6 +80,14 @@ TEST(Replies, ThatWereAlwaysSlowForOneOrAreLateForEachInTurnAreNoFault) {
     };
     for (const Json& report : reports_with_replies(reply, 16)) EXPECT_EQ(report["verdict"]["kind"], "none");
   }
+}
+
+TEST(Replies, ThatWereAlwaysSlowForOneDoNotHideAnother) {
+  const auto reply = [](WorkerId id, Nanos now) {
+    return id == 3 || (id == 5 && now >= ms(10'000)) ? ms(1000) : ms(20);
+  };
+  const Json verdict = reports_with_replies(reply, 16).back()["verdict"];
+  EXPECT_OPEN_BUG(1003, verdict.value("kind", ""), "slow_dependency");
 }
 
 TEST(Replies, ThatWereAlwaysSlowOrAreLateForAMomentAreNoFault) {

@@ -251,6 +251,22 @@ def test_the_quick_first_answers_are_not_told_alone(tmp_path: Path) -> None:
     assert set(reply_times(tmp_path, "unordered", 0, 2, 5000)) == {0, 2510}
 
 
+def test_a_service_that_hangs_from_the_first_request_after_a_restart_is_late(tmp_path: Path) -> None:
+    healthy = "unordered", 0, 1, 20, 10
+    times = reply_times(tmp_path, *healthy, "unordered", 0, 1, 10**6)
+    assert times[20:] == [1000 * second - 10 for second in range(1, 21)]
+
+
+def test_one_that_was_slow_before_the_restart_is_not(tmp_path: Path) -> None:
+    slow = "unordered", 0, 1, 5000
+    assert set(reply_times(tmp_path, *slow, 10, *slow)[20:]) == {0, 5000}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with no answer yet, the service may always be slow")
+def test_a_service_that_hangs_from_a_task_managers_first_request_is_late(tmp_path: Path) -> None:
+    assert reply_times(tmp_path, "unordered", 0, 1, 10**6)[-1] > 10_000
+
+
 def test_one_lost_request_among_few_is_soon_forgotten(tmp_path: Path) -> None:
     assert reply_times(tmp_path, "unordered", 4000, 9999, 10**6, gap_ms=200)[-3:] == [20] * 3
 

@@ -1,7 +1,11 @@
 package holdup.flink;
 
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
@@ -12,8 +16,12 @@ public final class Replies {
   private static final int READINGS_REMEMBERED = 32;
   // An older request is taken for lost, while others are answered and it holds none of them back.
   private static final long LOST_AFTER_NS = 12_000_000_000L;
+  private static final int MOST_VERTICES = 1024;
+  // The longest recent answer of each vertex in this JVM, which outlasts a restart. The least recently used is first.
+  private static final Map<List<String>, AtomicLong> LONGEST_NS = new LinkedHashMap<>(16, 0.75f, true);
 
   private final LongSupplier clock;
+  private final AtomicLong vertexLongestNs;
   private final Set<Request> unanswered = ConcurrentHashMap.newKeySet();
   private final LongAdder answered = new LongAdder();
   private final LongAdder tookNs = new LongAdder();
@@ -23,9 +31,17 @@ public final class Replies {
   private long since;
   private long meanNs;
 
-  Replies(LongSupplier clock) {
+  Replies(LongSupplier clock, String job, String vertex) {
     this.clock = clock;
+    vertexLongestNs = longestNsOf(List.of(job, vertex));
     since = clock.getAsLong();
+  }
+
+  private static synchronized AtomicLong longestNsOf(List<String> vertex) {
+    if (LONGEST_NS.size() > MOST_VERTICES) {
+      LONGEST_NS.remove(LONGEST_NS.keySet().iterator().next());
+    }
+    return LONGEST_NS.computeIfAbsent(vertex, unknown -> new AtomicLong());
   }
 
   /** The result is to be run when the request has been answered. An `ordered` one holds later answers back. */
@@ -52,23 +68,26 @@ public final class Replies {
       latelyLongestNs = Math.max(longestNs.getThenReset(), latelyLongestNs - latelyLongestNs / READINGS_REMEMBERED);
       firstAnswersBy = firstAnswersBy == null ? now : firstAnswersBy;
     }
-    // The quick answers come first, and alone they would be learnt as the usual.
+    // The quick answers come first, and alone they would be learnt as the usual. Only the answers that other subtasks
+    // have had can tell a service that hangs from one that is always slow.
     if (firstAnswersBy == null || unanswered.stream()
         .anyMatch(request -> request.began - firstAnswersBy < 0 && now - request.began < LOST_AFTER_NS)) {
-      return 0;
+      final long knownNs = vertexLongestNs.get();
+      return knownNs == 0 ? 0 : overdueNs(now, count, Math.max(knownNs, latelyLongestNs));
     }
-    return Math.max(answeredInNs, overdueNs(now, count));
+    vertexLongestNs.set(latelyLongestNs);
+    return Math.max(answeredInNs, overdueNs(now, count, latelyLongestNs));
   }
 
   // A request that is never answered must count too. By Little's law, those that are overdue add their number, divided
   // by the rate of answers, to the mean.
-  private long overdueNs(long now, long answers) {
+  private long overdueNs(long now, long answers, long usualLongestNs) {
     long overdue = 0;
     long oldestNs = 0;
     long heldNs = 0;
     for (Request request : unanswered) {
       final long ageNs = now - request.began;
-      if (ageNs > Math.max(AVERAGED_OVER_NS, 2 * latelyLongestNs)) {
+      if (ageNs > Math.max(AVERAGED_OVER_NS, 2 * usualLongestNs)) {
         overdue += ageNs < LOST_AFTER_NS ? 1 : 0;
         oldestNs = Math.max(oldestNs, ageNs);
         heldNs = Math.max(heldNs, request.ordered ? ageNs : 0);

@@ -73,7 +73,7 @@ public final class Subtask {
     final int restoreOp = session.operator("restore of " + assignment.name);
     life = session.begin(assignment);
     worker = life.worker;
-    vitals = new Vitals(life);
+    vitals = new Vitals(life, assignment);
     keys = new Keys(worker, mainOp);
     worker.run(restoreOp);
     session.sampler.watch(vitals);

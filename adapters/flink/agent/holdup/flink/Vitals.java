@@ -17,7 +17,7 @@ public final class Vitals {
   private final Thread thread = Thread.currentThread();
   private final int kernelThread = Worker.thisThread();
   private final Map<Object, Long> uploads = new ConcurrentHashMap<>();
-  private final Replies replies = new Replies(System::nanoTime);
+  private final Replies replies;
   private volatile Chain chain;
   private volatile Sources sources;
   private Counter recordsOut;
@@ -27,8 +27,9 @@ public final class Vitals {
   private volatile boolean watermarkAwaited;
   private volatile boolean running = true;
 
-  Vitals(Life life) {
+  Vitals(Life life, Assignment assignment) {
     this.life = life;
+    replies = new Replies(System::nanoTime, assignment.job, assignment.op);
   }
 
   /** `out` is null in a subtask with nothing downstream. */
