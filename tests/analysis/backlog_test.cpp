@@ -115,7 +115,14 @@ TEST(NoBacklog, AFetchThatLosesAQuarterOfTheInputIsNotFine) {
 TEST(NoBacklog, AFetchThatSlowsLittleByLittleIsNotFine) {
   const auto fetch = [](WorkerId, Nanos now) { return ms(9) + now / 8000; };
   const Json last = Reading{.fetch = fetch, .tells_backlog = false}.play(90).back();
-  EXPECT_OPEN_BUG(344, last["health"]["state"], Not("fine"));
+  EXPECT_THAT(last["health"]["state"], Not("fine"));
+  EXPECT_THAT(last["verdict"]["advice"], HasSubstr("slow to fetch"));
+}
+
+// It halves over a minute, and returns over the next.
+TEST(NoBacklog, InputThatGoesInSlowWavesIsFineFromItsFirstReturn) {
+  const auto gap = [](WorkerId, Nanos now) { return ms(40) - std::abs(now % ms(120'000) - ms(60'000)) / 3000; };
+  EXPECT_THAT(answers(Reading{.gap = gap, .tells_backlog = false}.play(200), 115), ElementsAre("fine none"));
 }
 
 TEST(NoBacklog, InputThatHasAlwaysWaveredByAQuarterIsFine) {

@@ -254,6 +254,12 @@ TEST(Causes, AWorkerThatIsMostlyBlockedIsNotMovedForItsWaitsForACore) {
               testing::ElementsAre(testing::Pair("blocked", false)));
 }
 
+// It sleeps in many short calls, and on a crowded host it waits for a core after each.
+TEST(Causes, NorIsOneThatWaitsLongerForACoreThanItSleeps) {
+  EXPECT_OPEN_BUG(332, causes_with([](Nanos) { return Vitals{.cpu_ns = ms(32), .run_queue_ns = ms(40)}; }),
+                  testing::ElementsAre(testing::Pair("blocked", false)));
+}
+
 TEST(Causes, OneWindowsSignsDoNotChangeTheCause) {
   for (const Vitals& chance : {Vitals{.cpu_ns = ms(32), .run_queue_ns = ms(50)},
                                Vitals{.cpu_ns = ms(32), .run_queue_ns = 0, .runtime_pause_ns = ms(25)}}) {

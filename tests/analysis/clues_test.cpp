@@ -169,6 +169,12 @@ TEST(Clues, AKeysShareNeedsNoPastInWhichItsStageKeptUp) {
   EXPECT_NEAR(share_of_a_queued_key(0, [](Nanos) { return 100; }), 0.6, 0.03);
 }
 
+TEST(Clues, AKeysShareOutlastsASmallChangeInAFilter) {
+  EXPECT_OPEN_BUG(345,
+                  share_of_a_queued_key(kCluesChangeAt, [](Nanos now) { return now < kCluesChangeAt ? 100 : 130; }),
+                  testing::DoubleNear(0.6, 0.03));
+}
+
 TEST(Clues, AKeysShareOutlastsAChangeInAFilter) {
   EXPECT_NEAR(share_of_a_queued_key(kCluesChangeAt, [](Nanos now) { return now < kCluesChangeAt ? 100 : 300; }), 0.6,
               0.03);

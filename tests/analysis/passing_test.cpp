@@ -45,6 +45,18 @@ TEST(Passing, ACollectorThatTakesAFewPercentNeedsNoRestart) {
   EXPECT_TRUE(restart_helps({.cause = Cause::garbage_collection, .cause_part = percent(20)}, kLasting));
 }
 
+TEST(Passing, ASlownessOfUnderTwofoldMustOutlastAShortSpellToBeRestarted) {
+  const auto slow_for = [](Nanos length) {
+    const auto cost = [=](WorkerId id, Nanos now) {
+      return id == 3 && now >= ms(8000) && now < ms(8000) + length ? ms(18) : ms(10);
+    };
+    return computing(cost).play(20);
+  };
+  EXPECT_THAT(answers(slow_for(ms(5000)), 0), Contains("slower slow_worker 3"));
+  EXPECT_EQ(restarts_advised(slow_for(ms(5000))), 0);
+  EXPECT_EQ(slow_for(kForGood)[17]["verdict"]["restart_helps"], true);
+}
+
 // One rank's core is always slow, and another's every 12 s. From 100 s rank 0 is slower than any has been.
 TEST(Passing, ASlowCoreThatWandersIsPartOfTheUsual) {
   const auto cost = [](WorkerId id, Nanos now) {

@@ -266,11 +266,41 @@ TEST(Batches, AJobIsNotHeldToLargerOnesThatWereCheaper) {
   EXPECT_THAT(answers(Ranks{work, 4}.play(70), 0), ElementsAre("fine none"));
 }
 
-TEST(OpenBug, BatchesThatGrowByMoreRunsAreASlowStage) {
-  const auto work = [](WorkerId, Nanos now) {
-    return std::vector<Piece>(now > ms(15'000) ? 2 : 1, {"train", ms(100), 100});
+// Gradients come to be accumulated over several runs. From 40 s on, those are slower.
+TEST(Batches, ThoseThatGrowByMoreRunsAreNoHarmAndHideNone) {
+  for (const std::size_t runs : {2, 4, 6}) {
+    const auto work = [=](WorkerId, Nanos now) {
+      std::vector<Piece> step(now > ms(15'000) ? runs : 1, {"train", ms(now > ms(40'000) ? 200 : 100), 100});
+      step.push_back({"update", ms(5)});
+      return step;
+    };
+    const std::vector<Json> all = Ranks{work, 4}.play(60);
+    EXPECT_THAT(answers(all, 25, 40), ElementsAre("fine none")) << runs;
+    EXPECT_THAT(answers(all, 52), ElementsAre("slower slow_operator train")) << runs;
+  }
+}
+
+// Worker 4 reads ahead at its own pace, and only it counts records.
+TEST(Batches, RecordsThatAreReadAheadExcuseNoSlowerSteps) {
+  const auto work = [](WorkerId id, Nanos now) {
+    return std::vector<Piece>{{"train", id == 4 ? ms(1) : ms(now > ms(15'000) ? 200 : 100)}};
   };
-  EXPECT_OPEN_BUG(515, answers(Ranks{work, 4}.play(30), 25), ElementsAre("fine none"));
+  Script script = Ranks{work, 5}.write(30);
+  script[4].lines.clear();
+  for (Nanos now = 0; now < ms(30'000); now += ms(100)) {
+    script.run(4, now, "read", 400);
+    script.wait(4, now + ms(10));
+  }
+  EXPECT_THAT(answers(reports(script, 30), 20), ElementsAre("slower slow_operator train"));
+}
+
+TEST(Batches, OneStageThatRepeatsItsRunsIsSlow) {
+  const auto work = [](WorkerId, Nanos now) {
+    std::vector<Piece> step(now > ms(15'000) ? 3 : 1, {"train", ms(100), 100});
+    step.push_back({"decode", ms(20), 100});
+    return step;
+  };
+  EXPECT_THAT(answers(Ranks{work, 4}.play(30), 20), ElementsAre("slower slow_operator train"));
 }
 
 // Input comes for 6 s, and then only trickles for 3 s, or for good from `dry_from` on.
@@ -310,6 +340,28 @@ TEST(Lulls, WithNoInputAtAllConfirmNoSourceBesideAStraggler) {
   const std::vector<Json> all = reports(script, 150);
   EXPECT_THAT(answers(all, 60, 95), Each(StartsWith("fine")));
   EXPECT_THAT(answers(all, 95), Not(Contains(testing::MatchesRegex("(stopped|slower) starved.*"))));
+}
+
+// Input comes for 10 s, and then about once a second for 45 s. So the trickle has longer steps than a window.
+TEST(Lulls, TheFirstLastsUntilTheInputReturns) {
+  constexpr int kWindows = 170;
+  Script script(5);
+  for (WorkerId id = 0; id < 5; ++id) script.wait(id, 0);
+  WorkerId batch = 0;
+  for (Nanos now = ms(1); now < kWindows * kSecond;
+       now += (now + ms(2000)) % ms(55'000) < ms(10'000) ? ms(25) : ms(900)) {
+    const WorkerId id = 1 + batch++ % 3;
+    script.run(0, now, "read", 100);
+    script.message(0, now + kHop, id, now + 2 * kHop);
+    script.wait(0, now + kHop);
+    script.run(id, now + 2 * kHop, "score", 100);
+    script.message(id, now + ms(20), 4, now + ms(21));
+    script.wait(id, now + ms(20));
+    script.run(4, now + ms(21), "store", 100);
+    script.output(4, now + ms(22), 100, ms(22));
+    script.wait(4, now + ms(22));
+  }
+  EXPECT_THAT(answers(reports(script, kWindows), 60), Each(StartsWith("fine")));
 }
 
 TEST(Lulls, GiveAFaultNoAllClear) {

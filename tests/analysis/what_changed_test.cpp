@@ -150,6 +150,13 @@ TEST(RestlessStages, NobodyIsAccusedOfWhatSwings) {
   EXPECT_THAT(answers(with_timers(task).play(60), 8), ElementsAre("fine none"));
 }
 
+TEST(RestlessStages, AWorkerThatStaysFarSlowerIsNamedBeforeItsMeanShowsIt) {
+  const auto task = [](WorkerId id, Nanos now) {
+    return Piece{"join", ms(20), id == 3 && now >= ms(20'000) ? 30U : 100U};
+  };
+  EXPECT_THAT(answers(with_timers(task).play(32), 25), ElementsAre(HasSubstr("slow_worker 3")));
+}
+
 TEST(RestlessStages, AHotKeyShowsOverSeveralWindowsThoughItsRecordsAreCheap) {
   const auto task = [](WorkerId id, Nanos now) {
     return Piece{"join", ms(20), id == 3 && now >= kChangeAt ? 300U : 100U};

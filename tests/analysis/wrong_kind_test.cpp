@@ -81,7 +81,10 @@ TEST(WrongKind, OfRanksThatAllHangInDifferentCallsTheOneThatStrayedIsNamed) {
           {now + ms(19), Kind::wait_group, script.op(kCalls.at(now < kTroubleBegins ? seq % 2 : id)), 0, seq});
     }
   }
-  const std::set<std::string> found = answers(reports(script, 18), 15);
+  const std::vector<Json> all = reports(script, 18);
+  EXPECT_THAT(all.back()["verdict"]["text"],
+              HasSubstr("worker 0 is in all_reduce, worker 1 is in broadcast, worker 2 is in barrier"));
+  const std::set<std::string> found = answers(all, 15);
   EXPECT_THAT(found, Each(HasSubstr("stopped stalled")));
   EXPECT_OPEN_BUG(339, found, ElementsAre("stopped stalled 2"));
 }
@@ -183,6 +186,15 @@ TEST(WrongKind, MachinesThatWereAlwaysSlowStayStandingAsTheyTakeTurns) {
     return id / 2 != 1 ? ms(50) : id % 2 == now / (now < ms(5000) ? ms(101) : ms(5000)) % 2 ? ms(101) : ms(99);
   };
   EXPECT_THAT(answers(computing(cost).play(30), 4), Each(testing::MatchesRegex("fine slow_worker [23] standing")));
+}
+
+// Most cores have a slow spell, and rank 0 has the worst. The ranks have always differed a little.
+TEST(WrongKind, TheSlowestOfSeveralSlowCoresIsNoSlowStage) {
+  const auto work = [](WorkerId id, Nanos now) {
+    constexpr std::array kUsual{100, 106, 94, 100}, kInTheSpell{144, 130, 122, 104};
+    return std::vector<Piece>{{"compute", ms(10) * (now < kTroubleBegins ? kUsual : kInTheSpell).at(id) / 100}};
+  };
+  EXPECT_THAT(answers(Ranks{work, 4}.play(30), 18), ElementsAre("slower slow_worker 0"));
 }
 
 // Now and then a round has one task, which takes as long as a whole round of the others.

@@ -4,7 +4,6 @@ import functools
 import json
 import subprocess
 
-import pytest
 from local_cluster import BINARY, ROOT, Json
 from watch import ACCUSATIONS
 
@@ -50,7 +49,6 @@ def test_a_job_that_a_hot_key_has_slowed_is_not_fine() -> None:
         assert report["health"]["state"] == "slower" or report["health"]["throughput"] > 0.85, report["health"]
 
 
-@pytest.mark.xfail(strict=True, reason="bug 519: where a stage's costs swing, its instances are compared over 8 s")
 def test_a_rival_beside_a_join_in_sql_is_named_within_four_seconds() -> None:
     """The same job. From its seventh second, two other processes share the core of tm-2."""
     assert {verdict.get("process") for verdict in verdicts_of("flink-sql-rival")[10:]} == {"tm-2"}

@@ -1,5 +1,7 @@
 #include "analysis/judge/batch_size.hpp"
 
+#include "analysis/judge/speeds.hpp"
+
 namespace holdup::analysis {
 namespace {
 
@@ -7,8 +9,8 @@ namespace {
 constexpr Ratio kChance = percent(125);
 
 // Of the runs that ended in the window, by operator, in the units of `Instance::size`.
-std::map<std::string_view, std::vector<std::int64_t>> sizes_of_runs(const Case& now) {
-  std::map<std::string_view, std::vector<std::int64_t>> sizes;
+std::map<std::string, std::vector<std::int64_t>> sizes_of_runs(const Case& now) {
+  std::map<std::string, std::vector<std::int64_t>> sizes;
   for (const WorkerFacts& worker : now.seen.workers) {
     for (const OpUse& use : worker.uses) {
       const std::int64_t runs = use.done_runs > use.woken_runs ? use.done_runs - use.woken_runs : use.done_runs;
@@ -18,20 +20,27 @@ std::map<std::string_view, std::vector<std::int64_t>> sizes_of_runs(const Case& 
   return sizes;
 }
 
+// A stage that merges or logs has a few records in each step, whatever the batch.
+std::vector<std::string> ops_with_batches(const Case& now) {
+  std::vector<std::string> ops;
+  std::int64_t largest = 0;
+  for (const auto& [op, stage] : now.before.stages) {
+    if (!stage.counts_records || now.is_rare(op) || now.fillers.contains(op)) continue;
+    ops.push_back(op);
+    largest = std::max(largest, stage.first_size);
+  }
+  std::erase_if(
+      ops, [&](const std::string& op) { return now.before.stages.at(op).first_size < times(largest, kLeastActive); });
+  return ops;
+}
+
 }  // namespace
 
 Ratio weight_of_a_step(const Case& now) {
   auto sizes = sizes_of_runs(now);
-  const auto has_batches = [&](const std::string& op, const Stage& stage) {
-    return stage.counts_records && !now.is_rare(op) && !now.fillers.contains(op);
-  };
-  std::int64_t largest = 0;
-  for (const auto& [op, stage] : now.before.stages)
-    largest = std::max(largest, has_batches(op, stage) ? stage.first_size : 0);
   std::optional<Ratio> growth;
-  for (const auto& [op, stage] : now.before.stages) {
-    // A stage that merges or logs has a few records in each step, whatever the batch.
-    if (!has_batches(op, stage) || stage.first_size < times(largest, kLeastActive)) continue;
+  for (const std::string& op : ops_with_batches(now)) {
+    const Stage& stage = now.before.stages.at(op);
     const auto [latest, none_ended] = sizes.try_emplace(op);
     if (none_ended) {
       for (const auto& [id, instance] : stage.instances) latest->second.push_back(instance.size);
@@ -40,6 +49,18 @@ Ratio weight_of_a_step(const Case& now) {
   }
   // It has no jump, or sizes that hover there would make the rates swing.
   return growth > kChance ? std::min(*growth, kOne + 2 * (*growth - kChance)) : kOne;
+}
+
+Ratio records_against_usual(const Case& now, const std::map<std::string, Stage>& stages) {
+  Ratio least = kOne;
+  Nanos on_path = 0;
+  for (const std::string& op : ops_with_batches(now)) {
+    const Stage& stage = stages.at(op);
+    if (stage.lessons < kTrustAfter || stage.usual_load() == 0) return 0;
+    least = std::min(least, ratio(quantile(Like(stage).load.values, percent(20)), stage.usual_load()));
+    for (const auto& [id, instance] : stage.instances) on_path += instance.on_path;
+  }
+  return 2 * on_path > now.active ? least : 0;
 }
 
 void learn_first_sizes(Past& next) {

@@ -73,7 +73,9 @@ Ratio loss_under(const Case& now, const Verdict& verdict, const Finding& finding
 
 // Of a machine that is slow with nothing in its vital signs to act on; or 0.
 Ratio bare_slowness(const Finding& finding) {
-  const bool is_bare = finding.culprit.kind == Trouble::slow_worker && finding.evidence.in_thousandths() &&
+  const Trouble kind = finding.culprit.kind;
+  const bool is_a_machine = kind == Trouble::slow_worker || (kind == Trouble::slow_operator && finding.members == 1);
+  const bool is_bare = is_a_machine && finding.evidence.in_thousandths() &&
                        (finding.cause == Cause::unknown || finding.cause == Cause::slow_core);
   return is_bare ? finding.slowness : 0;
 }
@@ -134,10 +136,12 @@ bool is_recovering(const Case& now, const Past& next, const Finding& finding) {
 // A core that is slow for no measured cause often recovers. The incident may have begun long before, on another
 // machine.
 bool may_pass(const Case& now, const Verdict& verdict, const Finding& finding, const Claim& claim) {
-  const bool is_young =
-      claim.named < kLasting && (finding.cause == Cause::slow_core || has_passed_before(verdict.next, finding));
+  const bool is_common = finding.cause == Cause::slow_core || has_passed_before(verdict.next, finding);
+  const bool is_mild = finding.slowness < log_of(kSlowestCore);
+  const bool is_young = claim.named < (is_common ? kLasting : is_mild ? kTrustAfter : 0);
+  const bool has_eased = is_mild && kRateSteps * finding.slowness < claim.slowness;
   const bool fades = &finding == verdict.findings.data() && verdict.fading;
-  return (claim.slowness > 0 && (is_young || fades)) || is_recovering(now, verdict.next, finding) ||
+  return (claim.slowness > 0 && (is_young || has_eased || fades)) || is_recovering(now, verdict.next, finding) ||
          (claim.is_confirmed() && !claim.witnessed);
 }
 

@@ -31,6 +31,7 @@ class StageExcess {
   Ratio share_of_own_waits(const std::string& op, Ratio factor) const;
   void narrow(const Stage& stage, Finding& finding, const auto& fits) const;
   void narrow_to_machine(const Stage& stage, Finding& finding) const;
+  void narrow_to_pace_setter(const Stage& stage, const Like& like, Finding& finding) const;
   void narrow_new_work(Finding& finding) const;
   std::string origin_of(std::string op) const;
   std::optional<Finding> outline(const std::string& op) const;

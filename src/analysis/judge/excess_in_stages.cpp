@@ -69,7 +69,9 @@ Ratio StageExcess::factor_of(const Stage& stage, const Like& like, Nanos busy) c
   const Ratio dearer = compares ? ratio(like.cost.typical, stage.usual_cost) : kOne;
   const Ratio growth = ratio(busy, stage.usual_busy + 1);
   // Results that come at random take a while to show their range.
-  const bool falls_short = now_.is_flat_out() && symptom_.halted.empty() && now_.before.lessons >= kTrustAfter;
+  const bool knows_its_range =
+      now_.before.lessons >= kTrustAfter || (now_.before.harm.holds && symptom_.slowdown >= kExplains);
+  const bool falls_short = now_.is_flat_out() && symptom_.halted.empty() && knows_its_range;
   const bool by_progress = is_steady(stage) && (progress_ > kOne || falls_short);
   const Ratio more = by_progress ? ratio(growth, progress_ + 1) : growth;
   return std::max(dearer, more >= kMarked ? more : kOne);
@@ -194,6 +196,7 @@ std::optional<Finding> StageExcess::against_past(const std::string& op, const Li
   }
   if (stage.lessons == 0) narrow_new_work(*finding);
   if (like.cost.typical >= times(stage.usual_cost, kGross) && stage.lessons > 0) narrow_to_machine(stage, *finding);
+  if (factor < kMarked && stage.lessons >= kTrustAfter) narrow_to_pace_setter(stage, like, *finding);
   return finding->excess + finding->off_path > 0 ? finding : std::nullopt;
 }
 
@@ -228,6 +231,27 @@ void StageExcess::narrow_to_machine(const Stage& stage, Finding& finding) const 
     const Ratio growth = ratio(instance.cost, times(stage.usual_cost, instance.dearer.usual));
     return is_inside ? growth >= kMarked : growth < kNotable;
   });
+}
+
+// Where several cores are a little slow, so is the typical instance. The job goes at the pace of the one that has
+// become slower still, and has most of the stage's path. So small a difference is nothing against its machine.
+void StageExcess::narrow_to_pace_setter(const Stage& stage, const Like& like, Finding& finding) const {
+  if (stage.restless || like.runs < kManyRuns || !now_.is_flat_out()) return;
+  Nanos on_path = 0;
+  for (const auto& [id, instance] : stage.instances) on_path += instance.on_path;
+  const WorkerId id = finding.witness.first;
+  const Instance& instance = stage.instances.at(id);
+  const std::int64_t cost = ratio(instance.cost, std::max(kOne, instance.dearer.usual));
+  if (2 * instance.on_path <= on_path || cost < times(like.cost.typical, kNotable) ||
+      cost < times(stage.usual_cost, kMarked))
+    return;
+  finding.culprit = {Trouble::slow_worker, finding.witness.first};
+  finding.pieces = {finding.witness};
+  finding.members = 1;
+  finding.evidence = compare(stage.cost_measure(), instance.cost, like.cost.typical, like.cost.sorted(), 1,
+                             std::ranges::lower_bound(like.cost.sorted(), instance.cost) - like.cost.sorted().begin());
+  finding.grew_in.clear();
+  finding.unlike_work = true;
 }
 
 // An operator that is new on one machine, while its workers' like elsewhere do without it, is that machine's trouble,

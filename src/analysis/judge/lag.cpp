@@ -246,6 +246,16 @@ void take_event_time(const Case& now, Verdict& verdict) {
   name_as_lag(finding, beyond(kWindowMs, advance), verdict);
 }
 
+// A fall by a third within minutes is in doubt too, however gradual. Input that comes back from one goes in waves, and
+// is held only to their troughs.
+void follow_level(Supply& supply) {
+  const Ratio third = beyond(kGross, kOne);
+  if (supply.has_slid && beyond(supply.level, supply.recent) >= third / 2) return;
+  const bool starts_afresh = supply.has_slid || supply.windows <= 2 * kLearning || supply.usual > supply.level;
+  supply.level += (supply.usual - supply.level) / (starts_afresh ? 1 : kSupplyMemory);
+  supply.has_slid = beyond(supply.level, supply.usual) >= third;
+}
+
 // With no backlog and no timestamps, a slow fetch and less input record the same events. So a fall by a third is in
 // doubt until it ends, or is accepted. Where the input has been steady, a fall by a sixth is.
 void follow_supply(const Case& now, Verdict& verdict) {
@@ -276,7 +286,7 @@ void follow_supply(const Case& now, Verdict& verdict) {
   const Ratio fall = beyond(supply.usual, supply.recent);
   const Ratio chance = supply.windows > kManyRuns * horizon ? times(supply.unrest, kMostCredit) : kOne;
   const Ratio bound = std::clamp(chance, kAboutFifth, beyond(kGross, kOne));
-  const bool is_low = supply.usual == 0 ? supply.recent == 0 : fall >= (supply.has_fallen() ? 3 * bound / 4 : bound);
+  const bool is_low = supply.usual == 0 ? supply.recent == 0 : fall >= (supply.low_for > 1 ? 3 * bound / 4 : bound);
   supply.low_for = is_low && supply.windows > kRateSteps * horizon ? std::min(supply.low_for + 1, kLasting) : 0;
   const int memory = supply.recent < supply.usual ? kLearning : kSupplyMemory;
   const Ratio lesson = supply.usual > 0 ? std::min(supply.recent, times(supply.usual, kOverdue)) : supply.recent;
@@ -285,6 +295,7 @@ void follow_supply(const Case& now, Verdict& verdict) {
   const auto [less, more] = std::minmax(now.before.supply.recent, supply.usual);
   supply.unrest = std::max(beyond(more, less), supply.unrest - supply.unrest / kSupplyMemory);
   supply.usual += (lesson - supply.usual) / std::min(supply.windows, memory);
+  follow_level(supply);
 }
 
 // The waits between batches say nothing of why those are too small.

@@ -3,9 +3,14 @@
 #include "analysis/window/fetches.hpp"
 
 namespace holdup::analysis {
+namespace {
 
-std::optional<LowInput> find_low_input(const Case& now) {
-  if (!now.has_past() || now.span > 1 || now.is_blind()) return std::nullopt;
+struct Input {
+  Ratio given = 0, usual = 0;
+  bool is_unhindered = false;
+};
+
+Input measure_input(const Case& now) {
   const bool has_pure_sources =
       std::ranges::any_of(now.members, [](const Member& m) { return m.source && !m.receives; });
   bool is_lull = of_window(now.active) < kAlike;
@@ -21,10 +26,25 @@ std::optional<LowInput> find_low_input(const Case& now) {
     given += member.usual_records > 0 ? times(records_read(worker), kOne * kOne) : member.busy;
     usual += member.usual_records > 0 ? member.usual_records : member.usual_busy;
   }
-  if (given >= usual / 3) return std::nullopt;
   // Sources that also receive may give less because they are not answered, or be a driver between two rounds.
   is_lull &= has_pure_sources || (given > 0 && now.keeps_up && !now.withholds);
-  return LowInput{ratio(given, usual), is_lull};
+  return {given, usual, is_lull};
+}
+
+}  // namespace
+
+std::optional<LowInput> find_low_input(const Case& now) {
+  if (!now.has_past() || now.span > 1 || now.is_blind()) return std::nullopt;
+  const auto [given, usual, is_unhindered] = measure_input(now);
+  if (given >= usual / 3) return std::nullopt;
+  return LowInput{ratio(given, usual), is_unhindered, usual};
+}
+
+bool is_still_in_first_lull(const Case& now) {
+  const Recess& lull = now.before.lull;
+  if (lull.so_far == 0 || lull.length > 0 || now.is_blind()) return false;
+  const Input input = measure_input(now);
+  return input.is_unhindered && input.given < times(lull.usual_input, kCollapsed);
 }
 
 }  // namespace holdup::analysis

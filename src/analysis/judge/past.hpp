@@ -88,8 +88,9 @@ struct Mean {
   std::int64_t load = 0;
   int windows = 0;  // that they are over so far
 
+  int lags = 0;  // windows in a row in which it was mostly busy, and cost twice as much as its like
   std::int64_t cost() const { return scale(busy, 1'000'000, load); }
-  MSGPACK_DEFINE(busy, load, windows)
+  MSGPACK_DEFINE(busy, load, windows, lags)
 };
 
 // One worker's use of one operator.
@@ -240,7 +241,8 @@ struct Recess {
   int in_ops = 0;              // windows in a row for which they have held the job up
   bool may_be_outage = false;  // in the first, workers stood in their ordinary work and were not seen to compute
 
-  MSGPACK_DEFINE(first, length, so_far, op, habitual, stalls, is_burst, halts, ops, in_ops, may_be_outage)
+  Ratio usual_input = 0;  // when the first began, if it is a lull
+  MSGPACK_DEFINE(first, length, so_far, op, habitual, stalls, is_burst, halts, ops, in_ops, may_be_outage, usual_input)
 };
 
 // The sources' backlog, since it last stopped growing.
@@ -299,8 +301,10 @@ struct Supply {
   int windows = 0, low_for = 0;
   Ratio unrest = 0;  // the most by which `recent` has lately strayed from that, as a part of the larger
 
-  bool has_fallen() const { return low_for > 1; }
-  MSGPACK_DEFINE(recent, usual, windows, low_for, unrest)
+  Ratio level = 0;        // `usual` follows any slow fall, but this only one that takes minutes
+  bool has_slid = false;  // a third below that
+  bool has_fallen() const { return low_for > 1 || has_slid; }
+  MSGPACK_DEFINE(recent, usual, windows, low_for, unrest, level, has_slid)
 };
 
 // How long the slowest worker takes to store its part of a checkpoint.

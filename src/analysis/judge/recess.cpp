@@ -221,12 +221,13 @@ bool is_more_than_a_lull(const Case& now, const Verdict& verdict) {
 bool follow_lull(const Case& now, Verdict& verdict) {
   Recess& lull = verdict.next.lull;
   const std::optional<LowInput> input = find_low_input(now);
-  if (!input) {
+  if (!input && !is_still_in_first_lull(now)) {
     end_recess(now, lull, kLongestPhase / kWindowLength);
     return false;
   }
   lull.so_far = std::min(lull.so_far, kMostLessons) + 1;
-  if (lull.first == 0) lull.first = std::max(now.before.age, 1);
+  if (!input) return false;
+  if (lull.first == 0) std::tie(lull.first, lull.usual_input) = std::pair(std::max(now.before.age, 1), input->usual);
   // Gaps with no input at all are learnt as a part of the job's step.
   if (!lull.habitual && input->part == 0 && verdict.symptom.halted_for > kWindowLength * 3 / 2)
     lull.first = kMostLessons;

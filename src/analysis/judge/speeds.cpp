@@ -125,10 +125,18 @@ void take_means(const Case& now, Stage& stage) {
     if (unrest < log_of(kNotable) / kManyRuns) {
       mean.reset();
     } else if (mean || instance.load > 0) {
-      const auto [busy, load, before] = mean.value_or(Mean());
+      const auto [busy, load, before, lags] = mean.value_or(Mean());
       const int windows = std::min(before + 1, kLearning);
-      mean = {busy + (instance.busy - busy) / windows, load + (instance.load - load) / windows, windows};
+      // A mean weighs each window by its records, so the quick ones before a fault would long outweigh the slow ones.
+      const int memory = lags >= kRateSteps ? std::min(windows, kLeastPast) : windows;
+      mean = {busy + (instance.busy - busy) / memory, load + (instance.load - load) / memory, windows, lags};
     }
+  }
+  if (!stage.restless) return;
+  const std::int64_t twofold = times(Means(stage).cost.typical, kOverdue);
+  for (auto& [id, instance] : stage.instances) {
+    const bool lags = instance.cost >= twofold && of_window(instance.busy) >= kAlike;
+    if (instance.mean) instance.mean->lags = lags ? std::min(instance.mean->lags, kLearning) + 1 : 0;
   }
 }
 

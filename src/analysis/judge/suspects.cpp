@@ -159,7 +159,6 @@ void excuse_displaced_work(const Past& next, WorkExcess& work) {
 }  // namespace
 
 std::vector<Finding> find_suspects(const Case& now, const Symptom& symptom, Past& next) {
-  measure_speeds(now, next.stages);
   WorkExcess work = excess_in_work(now, symptom, next);
   const std::vector<Witness> links = excess_in_links(now, work.dearer, next);
   if (now.mostly_missing()) return {};

@@ -151,10 +151,13 @@ Ratio queueing_by_load(const Case& now, Ratio load) {
   return times(factor, factor);
 }
 
-void measure_speed(const Case& now, JobPast& past, Symptom& symptom) {
+void measure_speed(const Case& now, Past& next, Symptom& symptom) {
+  JobPast& past = next.job;
   if (now.seen.results().counted > 0 && !std::exchange(past.counts_results, true)) past.outputs.clear();
   const bool in_lock_step = std::ranges::any_of(now.members, [](const Member& one) { return !one.groups.empty(); });
-  const Ratio weight = in_lock_step && !now.keeps_up && !past.counts_results ? weight_of_a_step(now) : kOne;
+  const bool counts_steps = in_lock_step && !now.keeps_up && !past.counts_results;
+  const Ratio weight = counts_steps ? weight_of_a_step(now) : kOne;
+  const Ratio records = counts_steps ? records_against_usual(now, next.stages) : 0;
   count_slices(now, results_in, &Member::usual_outputs, past.outputs, weight,
                past.counts_results && std::ranges::any_of(now.members, &Member::is_alive));
   count_slices(
@@ -210,6 +213,9 @@ void measure_speed(const Case& now, JobPast& past, Symptom& symptom) {
     // Watermarks and buffers merge or not with the phase of their timers, though the same records go through.
     if (same_work && !symptom.told_results && change->factor < kFlatOut && change->factor >= kCollapsed)
       change = pace = Shift{.factor = std::min(intake, kOne)};
+    // Steps that have all but ceased are no larger batches, whatever the workers get through.
+    if (records >= kFlatOut && times(change->factor, kNotable) <= records && change->factor >= kCollapsed)
+      change = pace = Shift{.factor = records};
     symptom.throughput = std::min(symptom.throughput.value_or(kMaxAmount), change->factor);
     load = std::max(load, change->factor);
     // Less input leaves the sources idle, and the rest less busy.
@@ -355,7 +361,7 @@ Symptom measure_symptom(const Case& now, Past& next) {
     next.job.forget_slices();
     return symptom;
   }
-  now.shows_speed() ? measure_speed(now, next.job, symptom) : next.job.forget_slices();
+  now.shows_speed() ? measure_speed(now, next, symptom) : next.job.forget_slices();
   // Only records, or calls to an outside system, show that a job which sends less is still at the same work.
   const auto is_measured = [](const auto& stage) {
     return (stage.second.counts_records || !split_op(stage.first).system.empty()) &&

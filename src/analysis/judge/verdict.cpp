@@ -15,6 +15,7 @@
 #include "analysis/judge/restarts.hpp"
 #include "analysis/judge/root.hpp"
 #include "analysis/judge/sequential_test.hpp"
+#include "analysis/judge/speeds.hpp"
 #include "analysis/judge/suspects.hpp"
 #include "analysis/judge/visits.hpp"
 #include "analysis/window/fetches.hpp"
@@ -168,6 +169,7 @@ Verdict reach_verdict(const Case& now) {
   next.since_end = now.since_end;
   next.kept_up = now.keeps_up;
   follow_phase(now, next);
+  measure_speeds(now, next.stages);
   verdict.symptom = measure_symptom(now, next);
   allow_for_scaling(now, verdict.symptom, next);
   test_harm(now, verdict.symptom, next);

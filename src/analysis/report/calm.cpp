@@ -123,7 +123,7 @@ Words describe_calm(const Case& now, const Verdict& verdict) {
     return {
         fmt::format("The job's sources give {} of what they did. They tell no backlog and no timestamps, so the events "
                     "cannot tell whether they have less to read or are slow to fetch it.{}",
-                    in_percent(ratio(supply.recent, supply.usual)), caveat),
+                    in_percent(ratio(supply.recent, supply.has_slid ? supply.level : supply.usual)), caveat),
         "Check whether input is piling up, as it does if they are slow to fetch. If it is not, run `holdup accept`."};
   }
   const bool backlog_grows =

@@ -28,6 +28,21 @@ class StallTeller : Teller {
             fmt::format("Check whether {} is frozen, dead or cut off.", runner()), "If it is, restart it."};
   }
 
+  // For each call that the group's members are in, the first such member.
+  std::vector<std::string> members_calls() const {
+    constexpr std::size_t kMostCalls = 4;
+    std::set<OpId> calls;
+    std::vector<std::string> phrases;
+    for (const WorkerId id : now_.seen.ids()) {
+      const WorkerSummary& last = now_.seen.workers[id].last();
+      const std::string& call = now_.seen.ops.at(last.op);
+      if (last.activity == segment::Activity::wait_group && last.peer == finding_.detail.at(0) && !call.empty() &&
+          phrases.size() < kMostCalls && calls.insert(last.op).second)
+        phrases.push_back(fmt::format("{} is in {}", name(static_cast<int>(id)), op_phrase(call)));
+    }
+    return phrases;
+  }
+
   Words stalled() const {
     if (!finding_.cycle.empty()) {
       std::vector<std::string> names;
@@ -38,6 +53,11 @@ class StallTeller : Teller {
           "No one machine is at fault. Take stack dumps of these workers.", "Then restart the whole job."};
     }
     if (culprit_.worker == kNobody) {
+      if (const std::vector<std::string> calls = members_calls(); calls.size() > 1) {
+        return {fmt::format("The job is stalled: for {}, the members of group {} have been in different calls: {}.",
+                            waited(), finding_.detail.at(0), fmt::join(calls, ", ")),
+                "Find which of them took another branch, or has another number of batches."};
+      }
       return {
           fmt::format(
               "The job is stalled: its workers have all been in collectives for {}, and that of group {} does not end.",

@@ -1,0 +1,17 @@
+# Accumulated gradients, input that slides, and long trickles (1027 to 1029)
+
+**Found** by a tester, a model, with [generated traces](1020-1029-what-the-all-clear-fixes-broke.md). Each test here failed before its fix.
+
+| bug | how it showed | cause | fix | test |
+|---|---|---|---|---|
+| 1027 | Batches that grew by more runs in a step paged. | Throughput counted steps, and allowed only for larger runs. | In lock step, fewer steps are no harm while every stage gets through its usual records, and those stages have most of the path. | `Batches.ThoseThatGrowByMoreRuns*` |
+| 1028 | A fetch that slowed little by little was `fine` at half its rate. | The usual input followed any slow fall within seconds. | A second level follows a fall only over ten minutes. A third below it is `unknown`. Input that comes back is held only to that trough. | `NoBacklog.AFetchThatSlowsLittleByLittle*` |
+| 1029 | Ten seconds of input and 45 s of a trickle paged. | The first lull was taken to end once its trickle had lengthened the steps, after 3 s. Every later lull then seemed far too long. | The first lull lasts until input returns, against what was usual when it began. | `Lulls.TheFirstLastsUntilTheInputReturns` |
+
+The tester's three seeds of 1029 now count 45, 1 and 46 s of harm, in the first lull, where the second had 164 s.
+
+**Cost.** A job whose only counted stage repeats its runs cannot be told from one that accumulates gradients, and is no longer a harm. Healthy input that ebbs by a third within minutes is `unknown` until it returns, if it has no backlog or timestamps. That befell one of 1,320 random jobs.
+
+**Left.** Steps that become over eight times as rare still page, since ranks that loop without ever meeting must. A slide that takes hours still gets all-clears.
+
+**Wrong guesses.** The level at first lagged the usual in a job's first seconds, which made two young jobs `unknown`. Without the condition on the path, a loader that reads ahead could have excused slower steps (`Batches.RecordsThatAreReadAhead*`).
