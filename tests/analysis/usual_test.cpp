@@ -280,6 +280,13 @@ TEST(Batches, ThoseThatGrowByMoreRunsAreNoHarmAndHideNone) {
   }
 }
 
+TEST(Batches, NorAreTheyInAJobOfOneStage) {
+  const auto work = [](WorkerId, Nanos now) {
+    return std::vector<Piece>(now > ms(15'000) ? 2 : 1, {"train", ms(100), 100});
+  };
+  EXPECT_THAT(answers(Ranks{work, 4}.play(30), 25), ElementsAre("fine none"));
+}
+
 // Worker 4 reads ahead at its own pace, and only it counts records.
 TEST(Batches, RecordsThatAreReadAheadExcuseNoSlowerSteps) {
   const auto work = [](WorkerId id, Nanos now) {
