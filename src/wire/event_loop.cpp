@@ -9,6 +9,7 @@
 
 #include "base/cores.hpp"
 #include "base/fork_gate.hpp"
+#include "base/standard_streams.hpp"
 
 namespace holdup::wire {
 namespace {
@@ -59,6 +60,8 @@ EventLoop::EventLoop() : mailbox_(std::make_shared<Mailbox>()) {
   std::seed_seq seed{entropy(), entropy(), entropy(), entropy()};
   random_.seed(seed);
   mailbox_->loop = this;
+  const StandardStreamsReserved reserved;
+  const asio::steady_timer first(io_);  // for which Asio opens its descriptors
 }
 
 EventLoop::~EventLoop() {

@@ -8,6 +8,7 @@
 
 #include "base/error.hpp"
 #include "base/parse.hpp"
+#include "base/standard_streams.hpp"
 #include "wire/handshakes.hpp"
 
 namespace holdup::wire {
@@ -34,7 +35,7 @@ int tuned(int descriptor) {
 }
 
 int new_descriptor(const Tcp& protocol) {
-  return tuned(checked(::socket(protocol.family(), SOCK_STREAM | kSocketFlags, 0)));
+  return tuned(checked(above_standard_streams(::socket, protocol.family(), SOCK_STREAM | kSocketFlags, 0)));
 }
 
 asio::ssl::context new_tls() {
@@ -55,6 +56,7 @@ std::vector<Tcp::endpoint> resolve(const Endpoint& endpoint) {
   std::error_code error;
   if (const auto number = asio::ip::make_address(endpoint.host, error); !error) return {{number, endpoint.port}};
 
+  const StandardStreamsReserved reserved;
   asio::io_context io;
   const auto found = Tcp::resolver(io).resolve(endpoint.host, std::to_string(endpoint.port), error);
   if (error) throw Error("cannot resolve " + endpoint.host + ": " + error.message());

@@ -47,7 +47,8 @@ def listed_from_now(cluster: Cluster, job: str) -> list[Json]:
 @pytest.mark.parametrize(
     "case",
     ["pipeline", "forking", "coroutine", "look-around", "subreaper", "no-files", "raise-again", "kill-again"]
-    + ["await-and-raise", "await-and-unblock", "exit", "exit-with-statics", "exit-with-one-arena", "exit-after-close"],
+    + ["await-and-raise", "await-and-unblock", "no-streams", "no-streams-later"]
+    + ["exit", "exit-with-statics", "exit-with-one-arena", "exit-after-close"],
 )
 def test_a_stop_is_the_same_and_is_no_crash(shared_cluster: Cluster, program: Path, case: str) -> None:
     plain = stop([program, case, case], shared_cluster.environment | {"HOLDUP_DISABLE": "1"})

@@ -12,6 +12,7 @@
 #include <csignal>
 #include <future>
 
+#include "base/standard_streams.hpp"
 #include "client/process/process_hooks.hpp"
 
 namespace holdup::client {
@@ -47,7 +48,7 @@ Tripwire::Action Tripwire::sigterm_action() {
 Tripwire::Tripwire(wire::Runtime& runtime, std::string job)
     : runtime_(runtime),
       job_(std::move(job)),
-      file_(memfd_create("holdup", MFD_CLOEXEC)),
+      file_(above_standard_streams(memfd_create, "holdup", MFD_CLOEXEC)),
       began_(runtime.loop().now()) {
   if (!may_have_file_of(wire::kTailBytes) || ftruncate(file_.number(), wire::kTailBytes) != 0) return;
   void* const memory = mmap(nullptr, wire::kTailBytes, PROT_READ | PROT_WRITE, MAP_SHARED, file_.number(), 0);
@@ -149,9 +150,10 @@ void Tripwire::arm(Line& line, Descriptor socket) {
 // The thread has started before a fork can go ahead, since starting may take locks.
 bool Tripwire::start_watcher() try {
   const sigset_t sigterm = only_signal(SIGTERM);
-  Descriptor signals(signalfd(-1, &sigterm, SFD_CLOEXEC));
-  dismissal_ = Descriptor(eventfd(0, EFD_CLOEXEC));
-  Descriptor arrivals(epoll_create1(EPOLL_CLOEXEC));  // so that the thread can sleep while a signal is pending
+  Descriptor signals(above_standard_streams(signalfd, -1, &sigterm, SFD_CLOEXEC));
+  dismissal_ = Descriptor(above_standard_streams(eventfd, 0, EFD_CLOEXEC));
+  Descriptor arrivals(
+      above_standard_streams(epoll_create1, EPOLL_CLOEXEC));  // so that the thread can sleep while a signal is pending
   epoll_event edge{.events = EPOLLIN | EPOLLET};
   if (!dismissal_ || epoll_ctl(arrivals.number(), EPOLL_CTL_ADD, signals.number(), &edge) != 0) return false;
   words_->polled = {{{arrivals.number(), POLLIN, 0}, {dismissal_.number(), POLLIN, 0}}};

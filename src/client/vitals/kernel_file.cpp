@@ -5,11 +5,13 @@
 #include <algorithm>
 #include <charconv>
 
+#include "base/standard_streams.hpp"
 #include "base/units.hpp"
 
 namespace holdup::client {
 
-KernelFile::KernelFile(const std::filesystem::path& path) : descriptor_(open(path.c_str(), O_RDONLY | O_CLOEXEC)) {}
+KernelFile::KernelFile(const std::filesystem::path& path)
+    : descriptor_(above_standard_streams(open, path.c_str(), O_RDONLY | O_CLOEXEC)) {}
 
 std::string_view KernelFile::read() const {
   thread_local std::string buffer(8 * kKiB, '\0');

@@ -1,11 +1,13 @@
 // Ordinary programs that are stopped, or that look at their own process.  Usage: stopped CASE JOB
 // Each prints a line when it is ready for SIGTERM.
+#include <fcntl.h>
 #include <pthread.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <cerrno>
 #include <csetjmp>
 #include <csignal>
 #include <cstdio>
@@ -98,6 +100,27 @@ void await_sigterm(std::string_view which) {
   std::raise(number);
 }
 
+// It has no standard streams but one, and prints to them all the same.
+void print_to_closed_streams(bool closes_them_late) {
+  const auto close_streams = [] { close(STDIN_FILENO), close(STDERR_FILENO); };
+  if (!closes_them_late) close_streams();
+  const holdup_options options{sizeof options, job_name, 1};
+  job = holdup_open(&options);
+  if (closes_them_late) close_streams();
+  holdup_worker* const worker = holdup_worker_open(job, 0, nullptr, nullptr, nullptr);
+  const char text[200] = "secret";
+  int printed = 0, taken = 0;
+  for (int turn = 0; turn < 200; ++turn, usleep(10'000)) {
+    holdup_run(worker, 0, 1);
+    for (const int stream : {STDIN_FILENO, STDERR_FILENO}) {
+      printed += static_cast<int>(write(stream, text, sizeof text) >= 0 || errno != EBADF);
+      taken += static_cast<int>(fcntl(stream, F_GETFD) >= 0);
+    }
+  }
+  std::printf("printed %d, mostly free %d\n", printed, static_cast<int>(taken < 100));
+  work_for_ever(worker);
+}
+
 // Its stack ends in a dummy return address, as those of coroutine libraries do.
 void end_in_coroutine() {
   static std::jmp_buf scheduler;
@@ -160,6 +183,7 @@ int main(int, char** arguments) {
   if (which == "subreaper") prctl(PR_SET_CHILD_SUBREAPER, 1);
   if (which == "pipeline") std::thread(commit_at_end_of_input).join();
   if (which.starts_with("await") || which == "wake-and-crash") await_sigterm(which);
+  if (which.starts_with("no-streams")) print_to_closed_streams(which.ends_with("later"));
   if (which == "coroutine") end_in_coroutine();
   if (which == "look-around" || which == "subreaper") look_around();
   if (which != "forking") work_for_ever(open_worker());
