@@ -38,6 +38,16 @@ def test_an_argument_with_longer_texts_counts_as_more_input(tmp_path: Path) -> N
     assert growth and growth == pytest.approx(dict.fromkeys(growth, 4), rel=0.15)
 
 
+def test_tasks_whose_keys_keep_changing_share_an_operator(tmp_path: Path) -> None:
+    with Dask(conda("dask"), tmp_path / "dask", os.environ | FROM_CHECKOUT) as dask:
+        dask.start("names", Path(__file__).with_name("dask_names.py"))
+        assert dask.processes["names"].wait(START_S) == 0, dask.log("names")
+    earlier, last = json.loads((tmp_path / "dask/names.out").read_text())
+    assert earlier == last and last["few stages"] == ["stage0", "stage1", "stage2"]
+    assert [len(ops) for ops in last.values()] == [1, 1, 1, 1, 1, 3, 20]
+    assert len({op for ops in last.values() for op in ops}) == 28
+
+
 def test_measuring_nested_records_looks_at_few_of_their_parts() -> None:
     program = """
 import cProfile, pstats, runpy, sys

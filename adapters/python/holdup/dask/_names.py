@@ -3,6 +3,8 @@
 Dask makes a task's key from its function's name. For a callable object it uses `str`, which may show a password, and
 every task that wraps or fuses that one inherits the text. So a key's prefix is used only if it is a plain word, and no
 callable in the task could have written it. Otherwise the name is that of a class or a function.
+
+A program may also put a round or a date into its keys. No such stage would recur, and so none would have a usual pace.
 """
 
 from __future__ import annotations
@@ -19,26 +21,55 @@ from types import FunctionType, GetSetDescriptorType, MethodType
 from typing import Any
 
 _PLAIN = re.compile(r"[^\W\d][\w-]*")
+_LATER_WORDS = re.compile(r"(?<=[^_])[\d_-].*")
 _LIBRARIES = frozenset({"dask", "distributed", "toolz", "cytoolz", "numpy", "pandas"})
 _MOST_PARTS, _WIDEST = 2000, 200
+_MOST_PREFIXES, _MOST_IN_FAMILY = 4096, 8
 
 
-def operator_of(prefix: str, run_spec: object) -> str:
-    if (kind := type(run_spec).__name__) in ("Alias", "DataNode"):  # it has the key of a task that was replaced
-        return kind.lower()
-    callables = [part for part in _parts_of(run_spec) if callable(part) and not _is_wrapper(part)]
-    names = [name for each in callables if (name := _own_name(each))]
-    nameless = [type(each) for each in callables if not _own_name(each)]
-    if prefix in names:
-        return prefix
-    authors = (
-        [] if _is_the_jobs_function(getattr(run_spec, "func", None)) else list(filter(_writes_its_own_text, nameless))
-    )
-    if not authors and _PLAIN.fullmatch(prefix):
-        return prefix
-    name = [*(each.__name__ for each in authors + nameless), *names, "task"][0]
-    # Stages that Dask tells apart must not be compared. One byte does that, and cannot give the text away.
-    return f"{name} #{zlib.crc32(prefix.encode(errors='replace')) % 256}"
+class Names:
+    """Prefixes that begin with the same word and run the same code are a family. A large family is one operator."""
+
+    def __init__(self) -> None:
+        self._names: dict[tuple[str, type], str] = {}
+        self._families: dict[tuple[str, ...], set[str]] = {}
+
+    def of(self, prefix: str, run_spec: object) -> str:
+        kind = prefix, type(run_spec)  # an alias or a constant may have a stage's prefix
+        if (name := self._names.get(kind)) is None:
+            if len(self._names) >= _MOST_PREFIXES:
+                self._names = {}
+            if len(self._families) >= _MOST_PREFIXES:
+                self._families = {}
+            name = self._names[kind] = self._make(prefix, run_spec)
+        return name
+
+    def _make(self, prefix: str, run_spec: object) -> str:
+        if (kind := type(run_spec).__name__) in ("Alias", "DataNode"):  # it has the key of a task that was replaced
+            return kind.lower()
+        callables = [part for part in _parts_of(run_spec) if callable(part) and not _is_wrapper(part)]
+        names = [name for each in callables if (name := _own_name(each))]
+        nameless = [type(each) for each in callables if not _own_name(each)]
+        if prefix in names:
+            return prefix
+        is_the_jobs = _is_the_jobs_function(getattr(run_spec, "func", None))
+        authors = [] if is_the_jobs else list(filter(_writes_its_own_text, nameless))
+        code = [*(each.__name__ for each in authors + nameless), *names, "task"]
+        if not authors and _PLAIN.fullmatch(prefix):
+            word = _LATER_WORDS.sub("", prefix)
+            return f"{word}* ({code[0]})" if self._is_large((word, *sorted(set(code))), prefix) else prefix
+        if self._is_large(("", *sorted(set(code))), prefix):
+            return f"{code[0]} #*"
+        # Stages that Dask tells apart must not be compared. One byte does that, and cannot give the text away.
+        return f"{code[0]} #{zlib.crc32(prefix.encode(errors='replace')) % 256}"
+
+    def _is_large(self, family: tuple[str, ...], prefix: str) -> bool:
+        members = self._families.setdefault(family, set())
+        if len(members) <= _MOST_IN_FAMILY:
+            members.add(prefix)
+            if len(members) > _MOST_IN_FAMILY:  # its first members are renamed too, as other workers saw others first
+                self._names = {}
+        return len(members) > _MOST_IN_FAMILY
 
 
 def _is_the_jobs_function(function: object) -> bool:

@@ -17,11 +17,10 @@ from holdup import NO_OP, Operator, Worker
 from holdup._stacks import Stack, is_own, stacks_of
 from holdup.dask._event_loop import NUMBERS_PER_WORKER, TASK_CHANNEL, EventLoop
 from holdup.dask._labels import Label
-from holdup.dask._names import operator_of
+from holdup.dask._names import Names
 from holdup.dask._sizes import input_bytes
 
 _RECORD_BYTES = 1024  # so that tasks on a few scalars all count as one record
-_MOST_PREFIXES = 4096
 
 
 @dataclass
@@ -47,7 +46,7 @@ class Threads:
         self._free = list(range(NUMBERS_PER_WORKER - 1, 0, -1))
         self._finished: dict[Hashable, Thread] = {}  # by task, until the event loop hears of it
         self._handovers = itertools.count()
-        self._ops: dict[tuple[str, type], Operator] = {}
+        self._names = Names()
 
     def begin_task(self, task: Any, label: Label) -> Thread | None:
         """On the task's thread, as is `end_task`."""
@@ -105,12 +104,7 @@ class Threads:
                 self._loop.job._tell_stack(thread.number, stack, thread.thread.native_id)
 
     def _op_of(self, task: Any) -> Operator:
-        kind = task.prefix, type(task.run_spec)  # an alias or a constant may have a stage's prefix
-        if (op := self._ops.get(kind)) is None:
-            if len(self._ops) >= _MOST_PREFIXES:
-                self._ops.clear()
-            op = self._ops[kind] = self._loop.op(operator_of(task.prefix, task.run_spec))
-        return op
+        return self._loop.op(self._names.of(task.prefix, task.run_spec))
 
     def _open(self) -> Thread | None:
         for thread in list(self._threads.values()):
