@@ -84,6 +84,13 @@ TEST(Causes, TimeThatTheHypervisorTakesIsASlowCore) {
   EXPECT_EQ(verdict_with(slow_from_the_sixth_window(), {3}, stolen)["cause"], "slow_core");
 }
 
+TEST(Causes, TheHypervisorTakesNothingFromAThreadThatIsAsleep) {
+  const Vitals asleep{.cpu_ns = ms(1) / 4, .run_queue_ns = 0, .steal_ns = ms(60)};
+  const Json verdict = verdict_with(slow_from_the_sixth_window(), {3}, asleep);
+  EXPECT_EQ(verdict["cause"], "blocked");
+  EXPECT_EQ(verdict["restart_helps"], false);
+}
+
 TEST(Causes, AMachineThatLosesItsCoreIsNoSlowNetwork) {
   const auto oversleep = [](WorkerId id, Nanos now) {
     return id == 3 && now >= ms(6000) && now % ms(40) < ms(8) ? ms(25) : 0;

@@ -44,6 +44,23 @@ TEST(Profiles, ASlowGpuIsNamedAndNotThePartnerThatItMakesLate) {
   EXPECT_THAT(named_in(import_named(in_subgroups(GpuJob(4), -1).files())), IsEmpty());
 }
 
+TEST(Profiles, RanksThatAreSlowInTurnOrTogetherGetNoAllClear) {
+  const auto conclusion = [](const auto& is_slow) {
+    GpuJob job(4);
+    for (int step = 0; step < 8; ++step, job.end_step()) {
+      for (int rank = 0; rank < 4; ++rank) job.forward(rank, is_slow(rank, step) ? 160'000 : 40'000 + 500 * rank);
+      job.all_reduce("0", {0, 1, 2, 3});
+    }
+    const Imported imported = import_named(job.files());
+    EXPECT_THAT(named_in(imported), IsEmpty());
+    return imported.summary.all_clear;
+  };
+  EXPECT_THAT(conclusion([](int rank, int step) { return rank == step % 4; }), HasSubstr("late in different steps"));
+  EXPECT_THAT(conclusion([](int rank, int) { return rank != 1; }), HasSubstr("longer than rank 1,"));
+  EXPECT_THAT(conclusion([](int rank, int step) { return rank == 2 && step == 3; }), HasSubstr("No rank holds"));
+  EXPECT_THAT(conclusion([](int, int) { return false; }), HasSubstr("No rank holds"));
+}
+
 TEST(Profiles, TheKernelsOfRcclAreCollectivesHoweverTheyAreSpelt) {
   std::map<std::string, std::string> files = in_subgroups(GpuJob(4), 3).files();
   for (auto& [name, text] : files) {

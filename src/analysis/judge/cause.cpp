@@ -25,6 +25,12 @@ Losses losses_of(const WorkerFacts& worker) {
   return losses;
 }
 
+// Steal time is the core's, and takes nothing from a thread that is asleep. One that is awake gets a tenth at least.
+Nanos most_stolen(const WorkerFacts& worker) {
+  const segment::Vitals& signs = worker.vitals;
+  return signs.cpu_ns ? scale(*signs.cpu_ns + signs.run_queue_ns.value_or(0), 10, 1) : kWindowLength;
+}
+
 std::optional<Ratio> blocked_part(const WorkerFacts& worker) {
   const std::optional<Nanos> blocked = losses_of(worker)[kBlocked];
   return blocked ? std::optional(ratio(*blocked, worker.total(&WorkerSummary::busy))) : std::nullopt;
@@ -153,6 +159,7 @@ void find_in_worker(const Case& now, Finding& finding) {
     if (i == kContention && own[kBlocked] && split_op(finding.op).system.empty() &&
         *own[kBlocked] - like[kBlocked] > std::max(least, *own[i] - like[i]))
       continue;
+    if (kCauses[i] == Cause::slow_core && most_stolen(worker) <= least) continue;
     // While the hypervisor has the core, the shipper is late and the run queue stands still too.
     if (!own[i] || *own[i] - like[i] - (i == kPaused || i == kContention ? stolen : 0) <= least) continue;
     finding.cause = i == kContention && crowded && *own[i] < times(like[i], kOverdue) ? Cause::unknown : kCauses[i];
@@ -324,6 +331,7 @@ bool is_short_of_machine(const Case& now, WorkerId id, Nanos lost) {
   const WorkerFacts& worker = now.seen.workers[id];
   Losses losses = losses_of(worker);
   if (losses[kContention]) *losses[kContention] -= times(worker.vitals.cpu_ns.value_or(0), now.before.usual_crowding);
+  if (auto& stolen = losses[rank_of(Cause::slow_core)]) stolen = std::min(*stolen, most_stolen(worker));
   return std::ranges::any_of(std::span(losses).first(kBlocked), [&](const std::optional<Nanos>& loss) {
     return loss > std::max(times(lost, kExplains), kScheduling);
   });

@@ -56,6 +56,7 @@ class RankSummary {
     for (const RankTotals& rank : ranks_) {
       if (have_met) judge(rank);
     }
+    if (have_met && summary_.findings.empty()) tell_uneven_work();
     judge_all();
     std::ranges::stable_sort(summary_.findings, std::greater(), &Summary::Finding::lost);
     tabulate();
@@ -146,6 +147,30 @@ class RankSummary {
                                  excess,
                                  text,
                                  advice_for(static_cast<Phase>(phase))});
+  }
+
+  // No rank stands out from the median if most are slow, or if they are slow in turn.
+  void tell_uneven_work() {
+    std::vector<Nanos> overruns(steps_);
+    for (const RankTotals& rank : ranks_) {
+      for (std::int64_t step = 0; step < steps_; ++step)
+        overruns[step] = std::max(overruns[step], rank.work_in_steps[step] - usual_.work_in_steps[step]);
+    }
+    const Nanos one_step = steps_ > 2 ? std::ranges::max(overruns) : 0;
+    const Nanos in_turn = std::min(std::reduce(overruns.begin(), overruns.end()), usual_.waiting);
+    const RankTotals& quickest = *std::ranges::min_element(ranks_, {}, &RankTotals::work);
+    const Nanos spare = std::min(usual_work_ - quickest.work(), quickest.waiting - usual_.waiting);
+    if (part_of(in_turn - one_step, length_) >= kLateShare) {
+      summary_.all_clear = fmt::format(
+          "Different ranks are late in different steps, and the others wait {} of the time "
+          "for them. Look for uneven batches, or pauses such as garbage collection.",
+          format_percent(part_of(in_turn, length_)));
+    } else if (part_of(spare, length_) >= kCommonShare) {
+      summary_.all_clear = fmt::format(
+          "Most ranks take longer than rank {}, which waits {} of the time for them. Either "
+          "it has less work, or they are all slow.",
+          quickest.profile->rank, format_percent(part_of(spare, length_)));
+    }
   }
 
   static const char* advice_for(Phase phase) {
