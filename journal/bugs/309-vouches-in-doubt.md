@@ -23,8 +23,12 @@ The same mistake was in the rule for stand-ins: once the new process had expired
 **Cost.** A coordinator that closes, or gets SIGTERM, and is restarted while its processes run on has 20 partial reports. A program that calls `coordinate` first and vouches for survivors afterwards, against the manual,
 has partial reports until those processes leave or open new job handles. By default Spark and Dask give each coordinator its own `run`, so they are not affected.
 
-**What is left.** A vouch that comes before `coordinate`, with the very same numbers, is still taken for a repeat: at once after a crash, and after 20 s following a close.
-`Coordinated.AVouchThatRepeatsAnEarlierOneMayStillMeanAnotherProcess` is an expected failure. Its statements are those of a correct failover, so listing it would make every job partial for good after one.
+**A later fix.** A vouch that came before `coordinate`, with the very same numbers, was still taken for a repeat at once after a coordinator's crash. It is now in doubt for 60 s, as long as any silent process is listed,
+and passes to a new process that is heard meanwhile. `AVouchThatRepeatsAnEarlierOneMayStillMeanAnotherProcess` and `ItPassesToThatProcessOnceThatIsHeard` failed before.
+A correct failover after a crash now costs 60 partial reports, which accuse nobody. It already did if the successor ran on another machine. `ASuccessorDoesNotHideWhatTheLastCoordinatorVouchedFor` and the oracle now accept that listing.
+
+**What is left.** The new process is unlisted if it stays unheard after the doubt, or after the earlier user has said goodbye, unless that comes within 5 s of the vouch. The first of those tests ends with that expected failure.
+No complete fix is possible: every statement is that of a correct failover, as in `AProcessMayFinishUnderANewCoordinator`, so listing it would make every job partial for good after one.
 A new call that names the process would help no existing program, and a new program can say the same by vouching after `coordinate`, so none was added.
 
 **What failed.** The doubt after a close first lasted 60 s, and 4 of 300 `--elastic` seeds then had no complete report within the simulation's limit for recovery.

@@ -613,7 +613,11 @@ class RollCall {
       const bool written_off =
           (fenced_.deliverable || known.silent_windows > 0) && std::ranges::all_of(known.workers, is_written_off);
       showing.drops_out = written_off || known.silent_windows >= std::min(lease_of(id), fenced_.lease);
+    }
+    all_leave_ = std::ranges::all_of(std::views::keys(showings_), [this](SourceId id) { return leaves(id); });
+    for (const auto& [id, showing] : showings_) {
       if (!showing.drops_out) continue;
+      const Source& known = source(id);
       if (is_owed(showing.run, id, known)) {
         run_of(result_.table.replaced, runs()[showing.run].launch).sources[id] = known;
         result_.replaced.push_back(id);
@@ -623,11 +627,12 @@ class RollCall {
     }
   }
 
-  // Whether later windows have to list a source that is out of its run.
+  // Whether later windows have to list a source that is out of its run. A coordinator that closes the job releases its
+  // processes without knowing that they have stopped, so that counts only once all the others have left.
   bool is_owed(std::size_t run, SourceId id, const Source& known) const {
     const auto is_dismissed = [&](WorkerId worker) {
       const wire::Vouch* dismissed = sure_dismissal_of(run, {id, known.began}, worker);
-      return dismissed != nullptr && dismissed->until < end_;
+      return dismissed != nullptr && dismissed->until < end_ && (all_leave_ || !dismissed->released);
     };
     const bool is_dead = known.died_by != 0 && known.died_by < end_;
     return known.silent_windows < fenced_.lease && !is_dead && !std::ranges::all_of(known.workers, is_dismissed);
@@ -740,8 +745,7 @@ class RollCall {
 
   // Rule 3, for elastic runs. Those that are not analysed list only the processes that were never heard.
   void list_owed() {
-    const bool deserted = result_.table.replaced.empty() &&
-                          std::ranges::all_of(std::views::keys(showings_), [this](SourceId id) { return leaves(id); });
+    const bool deserted = result_.table.replaced.empty() && all_leave_;
     for (const auto& [i, vouching] : vouchings_) {
       Run& run = runs()[i];
       const Owed owed = settle_accounts(run, vouching, fenced_.window, deserted);
@@ -856,6 +860,7 @@ class RollCall {
   std::map<segment::Key, Origin> origins_;
   Overlaps overlaps_{fenced_.window};
   bool any_analysed_ = false;
+  bool all_leave_ = false;  // no source stays in any run
   std::map<std::size_t, cluster::Turnout> turnouts_;  // by elastic run
   std::map<std::size_t, Vouching> vouchings_;         // likewise
   std::set<WorkerId> at_fault_;  // those of the silent that some process lacks which was not stopped on purpose

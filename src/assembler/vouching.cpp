@@ -14,6 +14,8 @@ constexpr Nanos kStillStands = std::numeric_limits<Nanos>::max();
 constexpr Nanos kDismissesWithin = 5 * kSecond;
 // A process that its coordinator released may be finishing its last task, or working for the next coordinator.
 constexpr Nanos kReleaseIsDoubtedFor = 20 * kSecond;
+// A coordinator that fell silent has said nothing of its processes, so that doubt lasts as long as a silent source would.
+constexpr Nanos kOrphanIsDoubtedFor = wire::kVouchRemembered;
 // The windows that open within so long of a vouch in doubt wait for a new process. Later ones only list it.
 constexpr Nanos kDoubtIsAwaitedFor = 5 * kSecond;
 // A run keeps so many vouches that are written off and whose processes have gone, in case a process starts late.
@@ -49,8 +51,8 @@ Nanos end_of_doubt(const std::vector<const Vouched*>& earlier, const wire::Vouch
     if (!is_same_block || was_unknown) return kStillStands;
     end = std::max(end, each->doubted_until);
   }
-  const bool was_released = !earlier.empty() && is_released(earlier.back()) && end_of(*earlier.back()) <= vouch.began;
-  return std::max(end, was_released ? vouch.began + kReleaseIsDoubtedFor : 0);
+  if (earlier.empty() || end_of(*earlier.back()) > vouch.began) return end;
+  return std::max(end, vouch.began + (is_released(earlier.back()) ? kReleaseIsDoubtedFor : kOrphanIsDoubtedFor));
 }
 
 }  // namespace
@@ -173,14 +175,15 @@ void Vouching::match(std::vector<Vouched>& vouches, Handle handle, Nanos left, W
                       !belongs_to_next(places, place, opened, left == 0 ? kStillStands : left);
     const Nanos arrived = earlier.empty() ? opened : std::min(opened, earlier.front()->opened);
     const bool was_there = !is_first && arrived < vouch.began - wire::kClockError;
-    const bool is_likelier = is_new && (!was_there || each.doubted_until != 0) && opened < each.sure_from &&
+    const bool is_likelier = is_new && (!was_there || each.doubted_until != 0) &&
+                             opened < std::max(each.sure_from, each.doubted_until) &&
                              (!vouch.is_dismissed() || opened < vouch.until);
     if (fits && (each.process.source == 0 || is_likelier)) {
       each.process = handle;
       each.opened = opened;
       each.doubted_until = was_there ? end_of_doubt(earlier, vouch) : 0;
       const Nanos soon = std::ranges::any_of(earlier, is_released) ? wire::kVouchRemembered : kDismissesWithin;
-      each.sure_from = was_there ? std::max(vouch.began + soon, each.doubted_until) : 0;
+      each.sure_from = each.doubted_until == kStillStands ? kStillStands : was_there ? vouch.began + soon : 0;
     }
     if (!each.process.is(handle)) {
       each.has_stand_in |= fits && !each.answered && (!was_there || end_of_doubt(earlier, vouch) < start_);

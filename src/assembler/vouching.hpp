@@ -16,8 +16,8 @@
 //     an earlier vouch and would still leave this one in doubt.
 //  6. A vouch is *in doubt* if its process had an earlier one, and the coordinator may well mean another process. It is
 //     then listed in a way that accuses nobody, until a new process takes it. The doubt lasts if the two blocks differ,
-//     or if the coordinator took over without knowing of the process. If the process had only been released, it lasts
-//     20 s.
+//     or if the coordinator took over without knowing of the process. Otherwise it lasts 20 s if the earlier
+//     coordinator closed the job, and 60 s if that fell silent.
 #pragma once
 
 #include <optional>

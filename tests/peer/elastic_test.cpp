@@ -236,6 +236,35 @@ TEST_F(Coordinated, ACleanShutdownStopsTheOthers) {
   EXPECT_THAT(report(3).terminated, testing::ElementsAre(10, 11));
 }
 
+TEST_F(Coordinated, OneThatRunsOnUnheardIsListedWhileAnyOtherRuns) {
+  driver.vouch(20, 10);
+  Source& other = launch(run, {20});
+  at(2.5);
+  driver.finish();
+  at(4.5);
+  cut_off(executor);
+  at(9.5);
+  other.finish();
+  EXPECT_EQ(amiss_through(11),
+            "4: 10 silent, 11 silent; 5-8: 10 replaced, 11 replaced; 9: 10 replaced, 11 replaced, 10 expired, 11 "
+            "expired; 10-11: no report");
+}
+
+TEST_F(Coordinated, SoIsOneThatIsKilledInAnOutage) {
+  driver.vouch(20, 10);
+  launch(run, {20});
+  at(2.5);
+  driver.finish();
+  at(4.5);
+  kill_peers();
+  at(8.5);
+  kill(executor);
+  at(10.5);
+  start_peers();
+  for (int window = 4; window <= 8; ++window) EXPECT_TRUE(report(window).lists(10)) << window;
+  EXPECT_TRUE(report(25).complete);
+}
+
 TEST_F(Coordinated, TheStatusThenAwaitsNobody) {
   at(2.5);
   driver.finish();
@@ -274,8 +303,8 @@ TEST_F(Coordinated, ASuccessorDoesNotHideWhatTheLastCoordinatorVouchedFor) {
   at(3.5);
   take_over();
   EXPECT_EQ(amiss_through(64),
-            "0-1: 20 silent; 2: 0 silent, 20 silent; 3: 0 silent, 20 silent, 0 expired; 4-60: 20 silent; 61: 20 "
-            "silent, 20 expired");
+            "0-1: 20 silent; 2: 0 silent, 20 silent; 3: 0 silent, 10 replaced, 20 silent, 0 expired; 4-60: 10 "
+            "replaced, 20 silent; 61: 10 replaced, 20 silent, 20 expired; 62: 10 replaced");
   EXPECT_LT(sealed_after(70), 0.5);
 }
 
@@ -567,13 +596,29 @@ TEST_F(Coordinated, AProcessMayFinishAfterOneCoordinatorClosedAndTheNextCrashed)
   for (int window = 12; window <= 16; ++window) EXPECT_FALSE(report(window).lists(10)) << window;
 }
 
-// Every statement is as in the next story, until the executor finishes there.
+// Every statement is as in a correct failover.
 TEST_F(Coordinated, AVouchThatRepeatsAnEarlierOneMayStillMeanAnotherProcess) {
   at(1.5);
   kill(driver);
   take_over();
   cut_off(launch(run, {12}));
-  EXPECT_OPEN_BUG(309, report(5).complete, testing::IsFalse());
+  EXPECT_EQ(amiss_through(60), "1: 0 silent, 10 replaced, 0 expired; 2-60: 10 replaced");
+  EXPECT_LT(longest_wait(13, 60), 0.5);
+  EXPECT_OPEN_BUG(309, report(65).complete, testing::IsFalse());
+}
+
+TEST_F(Coordinated, ItPassesToThatProcessOnceThatIsHeard) {
+  at(1.5);
+  kill(driver);
+  Source& successor = launch(run, {0});
+  successor.vouch(10, 10);
+  successor.coordinate();
+  at(12.5);
+  launch(run, {12});
+  at(15.5);
+  executor.finish();
+  EXPECT_TRUE(report(3).lists(10));
+  for (int window = 12; window <= 20; ++window) EXPECT_TRUE(report(window).complete) << window;
 }
 
 TEST_F(Coordinated, AProcessMayFinishUnderANewCoordinator) {

@@ -413,14 +413,21 @@ class Audit {
   void check_replacements() {
     for (const wire::SourceId source : report_->manifest.replaced_sources) {
       const Process& process = silent_process(source);
-      for (const WorkerId worker : standing_of(&process).named)
-        demand(has_moved(process, worker), "promise 3: {} is replaced, and still has {}", process.address, worker);
+      for (const WorkerId worker : standing_of(&process).named) {
+        demand(has_moved(process, worker) || is_written_off(process, worker, 0, Releases::only),
+               "promise 3: {} is replaced, and still has {}", process.address, worker);
+      }
       standings_.at(&process).out = window_;
     }
   }
 
-  // A source expires only when it is silent, and it is dismissed, a minute has passed, or it is dead and replaced.
+  // A source expires only when it is silent, and it is dismissed, a minute has passed, or it is dead and replaced. To be
+  // released by a coordinator that closes counts as a dismissal only if it is dead, or no other process goes on.
   void check_expiries() {
+    const bool any_goes_on = std::ranges::any_of(standings_, [this](const auto& each) {
+      return each.second.closed == window_ &&
+             std::ranges::count(each.first->words, WordKind::goodbye, &Word::kind) == 0;
+    });
     for (const wire::SourceId source : report_->manifest.expired_sources) {
       const Process& process = silent_process(source);
       Standing& standing = standings_.at(&process);
@@ -428,7 +435,8 @@ class Audit {
         demand(report_->expired.contains(worker), "promise 3: the expiry of worker {} is not announced", worker);
         const bool moved = standing.is_replaced() || has_moved(process, worker);
         const bool is_dead = process.stopped < close_of(window_) + kClockSlack;
-        demand((moved && is_dead) || is_written_off(process, worker, moved ? 0 : kLostIsListedFor) ||
+        const Releases releases = any_goes_on && !is_dead ? Releases::no : Releases::too;
+        demand((moved && is_dead) || is_written_off(process, worker, moved ? 0 : kLostIsListedFor, releases) ||
                    window_ - *standing.heard >= limits_.lease,
                "promise 3: {} expires early, with worker {}", process.address, worker);
       }
@@ -438,8 +446,10 @@ class Audit {
     }
   }
 
-  bool is_written_off(const Process& process, WorkerId worker, Nanos if_lost) const {
+  enum class Releases { no, too, only };
+  bool is_written_off(const Process& process, WorkerId worker, Nanos if_lost, Releases releases = Releases::too) const {
     return std::ranges::any_of(history_.vouches, [&](const History::Vouch& vouch) {
+      if (releases == (vouch.released ? Releases::no : Releases::only)) return false;
       const Nanos listed_for = vouch.dismissal == wire::Dismissal::lost ? if_lost : 0;
       if (!vouch.covers(worker) || !vouch.is_dismissed() || vouch.until + listed_for >= close_of(window_)) return false;
       const Tenancy::Tenant* tenant = tenancy_.tenant_of(vouch, &process);
