@@ -19,4 +19,7 @@ The tests of 901 to 903, 905 and 906 failed before their fixes. Those of 1011 an
 
 The scripts of 1011 and 1016 pass, and so do the seeds of 901, 902 and 904.
 
-**What is left.** The seed of 903 still fails, so that fix covers only the form in its unit test, and the cause above is a guess. Without address randomization, an `exec` still costs 60 partial reports. No real `exec` has been run. The bounds on workers, vouches, sources and the manifest have not been reached all at once, so their sum is not shown to fit a transaction.
+**The rest of 903.** Its seed still failed after that fix, until other changes gave it another story. Traced on the code of that time, both hellos were filed under one window, and their source had been out of its run, which the fix left out.
+A seal now takes the earliest loss that any of a source's statements in the window tells of. The first fix also covers a replaced source, and a worker that has ended since. The three `Attend` tests from `SoWasOneThatHasEndedSince` on failed before.
+
+**What is left.** Without address randomization, an `exec` still costs 60 partial reports. No real `exec` has been run. The bounds on workers, vouches, sources and the manifest have not been reached all at once, so their sum is not shown to fit a transaction.

@@ -48,7 +48,7 @@ Run& run_of(std::vector<Run>& runs, const wire::Launch& launch) {
 struct Showing {
   std::size_t run = 0;
   bool spoke = false, closed = false, departs = false, stopped = false;
-  bool was_known = false;        // to the last window
+  Nanos known_until = kNever;    // when the table had last heard of it, if it was in the table
   bool closed_the_last = false;  // and so named every worker that had run by then
   bool has_segments = false, analysed = false;
   bool drops_out = false;                       // of its run, as it has expired or been replaced
@@ -106,9 +106,9 @@ class RollCall {
     for (std::size_t i = 0; i < runs().size(); ++i) {
       for (auto& [id, known] : runs()[i].sources) {
         showings_[id].run = i;
-        showings_[id].was_known = true;
         showings_[id].closed_the_last = known.heard_until == 0 && last_close == start_;
         if (known.heard_until == 0) known.heard_until = last_close;
+        showings_[id].known_until = known.heard_until;
       }
       for (auto& [worker, life] : runs()[i].lives) {
         if (life.until == 0) life.until = last_close;
@@ -122,7 +122,10 @@ class RollCall {
     std::vector<const Statement*> statements;
     statements.reserve(fenced_.statements.size());
     for (const Statement& statement : fenced_.statements) {
-      if (statement.kind != Statement::Kind::stop) statements.push_back(&statement);
+      if (statement.kind == Statement::Kind::stop) continue;
+      statements.push_back(&statement);
+      WindowId& from = lacking_from_.try_emplace(statement.source, fenced_.window).first->second;
+      from = std::min(from, statement.unacknowledged_from);
     }
     // A source's hellos come before what closes its window.
     std::ranges::sort(statements, {}, [](const Statement* each) {
@@ -202,6 +205,7 @@ class RollCall {
 
   void readmit(Run& replaced, SourceId id) {
     admit(replaced.launch, id, std::move(replaced.sources.extract(id).mapped()));
+    showings_.at(id).known_until = source(id).heard_until;
   }
 
   void hear(const Statement& statement) {
@@ -308,10 +312,11 @@ class RollCall {
       const bool was_unstated = source(statement.source).unstated.erase(life.worker) > 0;
       if (!was_unstated && std::binary_search(workers.begin(), workers.begin() + known, life.worker)) continue;
       workers.push_back(life.worker);
-      WindowId from = statement.unacknowledged_from;
+      WindowId from = lacking_from_.at(statement.source);
       // An earlier hello may have told of the lost windows before the source knew of this worker.
-      if (showings_.at(statement.source).was_known && life.state == LifeState::running && life.first_window() > 0)
-        from = std::min(from, life.first_window());
+      const Nanos known_until = showings_.at(statement.source).known_until;
+      const bool lived_since = known_until != kNever && (life.state == LifeState::running || life.until > known_until);
+      if (lived_since && life.first_window() > 0) from = std::min(from, life.first_window());
       // Any statement but a goodbye may be followed by another life that is lost too.
       const bool was_over =
           statement.kind == Statement::Kind::goodbye && life.was_lived() && life.until < window_start(from);
@@ -857,6 +862,7 @@ class RollCall {
   Attendance result_;
   std::size_t current_ = 0;  // the run that is analysed
   std::map<SourceId, Showing> showings_;
+  std::map<SourceId, WindowId> lacking_from_;  // the earliest that any of its statements gives
   std::map<segment::Key, Origin> origins_;
   Overlaps overlaps_{fenced_.window};
   bool any_analysed_ = false;

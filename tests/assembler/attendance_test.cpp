@@ -230,6 +230,34 @@ TEST_F(Attend, AWorkerThatOnlyASecondLateHelloNamesWasMissed) {
   EXPECT_EQ(at(4).spec.missed_from, kFirstWindow + 2);
 }
 
+TEST_F(Attend, SoWasOneThatHasEndedSince) {
+  lose(add({}, {{0}, {1, 25, 35}}), 1, 4);
+  wire::Statement hello = sources.back().state(Kind::hello, 4, 41, 4);
+  hello.lives.back().earlier_windows = 0;
+  file(4, hello);
+  EXPECT_THAT(at(4).spec.missed, ElementsAre(1));
+}
+
+TEST_F(Attend, AndOneOfASourceThatHadBeenReplaced) {
+  lose(add({}, {{0}, {1, 45}}), 1, 6);
+  add({}, {{0, 15}});
+  wire::Statement hello = sources.front().state(Kind::hello, 6, 61, 6);
+  hello.lives.back().earlier_windows = 0;
+  file(6, hello);
+  ASSERT_THAT(at(5).spec.replaced, ElementsAre(0));
+  EXPECT_THAT(at(6).spec.missed, ElementsAre(1));
+}
+
+TEST_F(Attend, AndOneOfANewSourceWhoseTwoHellosShareAWindow) {
+  add({}, {{7}});
+  lose(add({}, {{0, 12}, {1, 25}}), 1, 4);
+  wire::Statement told = sources.back().state(Kind::hello, 1, 15, 1);
+  const wire::Statement second = sources.back().state(Kind::hello, 4, 41, 4);
+  told.deadline = second.deadline;
+  tampers[4] = [&](FencedWindow& fenced) { fenced.statements.insert(fenced.statements.end(), {second, told}); };
+  EXPECT_THAT(at(4).spec.missed, ElementsAre(0, 1));
+}
+
 TEST_F(Attend, ASteadyJobDoesNotChangeItsTable) {
   add(kPair, {{0, 3}, {1, 4}});
   EXPECT_TRUE(is_complete(0));
