@@ -866,7 +866,7 @@ class RollCall {
   std::map<segment::Key, Origin> origins_;
   Overlaps overlaps_{fenced_.window};
   bool any_analysed_ = false;
-  bool all_leave_ = false;  // no source stays in any run
+  bool all_leave_ = false;                            // no source stays in any run
   std::map<std::size_t, cluster::Turnout> turnouts_;  // by elastic run
   std::map<std::size_t, Vouching> vouchings_;         // likewise
   std::set<WorkerId> at_fault_;  // those of the silent that some process lacks which was not stopped on purpose

@@ -14,7 +14,8 @@ constexpr Nanos kStillStands = std::numeric_limits<Nanos>::max();
 constexpr Nanos kDismissesWithin = 5 * kSecond;
 // A process that its coordinator released may be finishing its last task, or working for the next coordinator.
 constexpr Nanos kReleaseIsDoubtedFor = 20 * kSecond;
-// A coordinator that fell silent has said nothing of its processes, so that doubt lasts as long as a silent source would.
+// A coordinator that fell silent has said nothing of its processes, so that doubt lasts as long as a silent source
+// would.
 constexpr Nanos kOrphanIsDoubtedFor = wire::kVouchRemembered;
 // The windows that open within so long of a vouch in doubt wait for a new process. Later ones only list it.
 constexpr Nanos kDoubtIsAwaitedFor = 5 * kSecond;

@@ -421,8 +421,8 @@ class Audit {
     }
   }
 
-  // A source expires only when it is silent, and it is dismissed, a minute has passed, or it is dead and replaced. To be
-  // released by a coordinator that closes counts as a dismissal only if it is dead, or no other process goes on.
+  // A source expires only when it is silent, and it is dismissed, a minute has passed, or it is dead and replaced. To
+  // be released by a coordinator that closes counts as a dismissal only if it is dead, or no other process goes on.
   void check_expiries() {
     const bool any_goes_on = std::ranges::any_of(standings_, [this](const auto& each) {
       return each.second.closed == window_ &&
