@@ -9,5 +9,5 @@
 | Sealing and early drafts took attendance outside the record, and an exception in sealing ended the peer. | Both are inside it, and a failed seal is logged and tried again. Drafts have no test of their own. | `Undecodable.WindowIsNotSealedAgainOnceThatHasCrashedPeers` |
 | A poll for a window near the largest number crashed a peer, or hung it. The new seeded test of odd requests found this at once. | The windows, slices and workers in peers' requests are checked before their handlers run. | `OddMessages.EndNoPeerNowOrAfterARestart` |
 
-**Left.** A window whose sealing crashes has no fallback, as any guess at who was there could give a false `complete`. That job stops, and the others go on.
+**Left.** A window whose sealing crashed had no fallback, and [now has one](a-fallback-for-sealing.md).
 The seeded test runs whole nodes on a simulated ledger, so it does not send the ledger's own requests.

@@ -609,7 +609,8 @@ class RollCall {
       Source& known = source(id);
       const bool outlived = fenced_.window < known.resumes_with;
       if (!outlived) known.resumes_with = 0;
-      known.silent_windows = showing.is_heard() || outlived ? 0 : known.silent_windows + (fenced_.deliverable ? 1 : 0);
+      known.silent_windows =
+          showing.is_heard() || outlived ? 0 : known.silent_windows + (fenced_.adds_to(known.silent_windows) ? 1 : 0);
       if (showing.spoke || outlived) continue;
       const auto is_written_off = [&, &id = id, &showing = showing](WorkerId worker) {
         const wire::Vouch* dismissed = sure_dismissal_of(showing.run, {id, known.began}, worker);
@@ -655,7 +656,7 @@ class RollCall {
       for (auto& [id, known] : replaced.sources) {
         if (!showings_.contains(id)) {
           replaced_.insert(known.workers.begin(), known.workers.end());
-          known.silent_windows += fenced_.deliverable ? 1 : 0;
+          known.silent_windows += fenced_.adds_to(known.silent_windows) ? 1 : 0;
         }
         by_silence.emplace_back(known.silent_windows, id, &replaced);
       }

@@ -40,6 +40,14 @@ struct FencedWindow {
   std::uint32_t lease = kLeaseWindows;   // in place of that, so that a search of all cases reaches expiries
   bool given_up = false;                 // what an operator gave up may have been anyone's, so the window has a report
   std::vector<cluster::Turnout> polled;  // only their hindsight counts
+  // The cluster was away, and opened it only after it had closed. A source may have run through it and exited since, so
+  // its silence can get it replaced, but brings its expiry no nearer than that.
+  bool belated = false;
+
+  // Whether it adds to a source's windows of silence.
+  bool adds_to(std::uint32_t silent_windows) const {
+    return deliverable && (!belated || silent_windows < kSpareLeaseWindows);
+  }
 };
 
 struct Attendance {

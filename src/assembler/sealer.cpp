@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "assembler/bare_attendance.hpp"
 #include "assembler/manifest_maker.hpp"
 #include "assembler/turns.hpp"
 #include "base/assert.hpp"
@@ -41,6 +42,35 @@ bool has_its_holders(const cluster::LedgerState& ledger, const JobRecord& job, c
   });
 }
 
+// A span reaches one window past that in which it was planned.
+bool was_planned_late(const wire::Span& span, WindowId window) { return window + 1 < span.last; }
+
+// Takes a step that reads the window's statements, and gives nothing once that is given up. It has all its data, so a
+// failure is tried again at once.
+template <class Step>
+auto unless_given_up(cluster::CrashRecord& crashes, StreamId stream, WindowId window, const Step& step)
+    -> std::optional<decltype(step())> {
+  for (int tries = 0; tries < cluster::kFailuresToGiveUp; ++tries) {
+    try {
+      return cluster::attempt(crashes, cluster::chore_of(stream, cluster::Chore::sealing), window, step);
+    } catch (const cluster::Unable&) {
+      break;
+    } catch (const Error& error) {
+      spdlog::warn("the sealing of window {} failed: {}", window, error.what());
+    }
+  }
+  return std::nullopt;
+}
+
+// With nobody known to have run or been vouched for, a window waits the whole grace.
+cluster::Replies<cluster::Poll> without_assurance(cluster::Replies<cluster::Poll> replies) {
+  for (auto& [peer, reply] : replies) {
+    reply.elastic.clear();
+    reply.steady.clear();
+  }
+  return replies;
+}
+
 }  // namespace
 
 Sealer::Sealer(cluster::Context& context, std::string job) : context_(context), name_(std::move(job)) {}
@@ -60,6 +90,7 @@ bool Sealer::due(WindowId open) const {
 wire::Task<> Sealer::step(Turnstile& turnstile) {
   const Record record = job()->record;
   all_in_at_.reset();
+  waits_blindly_ = false;
   awaited_.grace_used = 0;  // the last step may have been cut short
   const auto sources = std::ssize(job()->table->current().sources);
   StepLog steps(context_, name_, record->next);
@@ -105,7 +136,15 @@ wire::Task<bool> Sealer::poll(Record record, cluster::Ref<wire::Span> span) {
   const cluster::Ref<cluster::SourceTable> table = job()->table;
   const bool hurried = unpublished(*job()) < kAnalysisBacklog;
   const auto judge = [&](const cluster::Replies<cluster::Poll>& replies) {
-    return assembler::awaited(context_.ledger(), *record, *table, *span, replies, hurried);
+    const auto in_full = [&] {
+      return assembler::awaited(context_.ledger(), *record, *table, *span, replies, hurried);
+    };
+    if (!waits_blindly_) {
+      if (auto found = unless_given_up(context_.crashes, record->stream, record->next, in_full))
+        return *std::move(found);
+      waits_blindly_ = true;
+    }
+    return assembler::awaited(context_.ledger(), *record, {.runs = {{}}}, *span, without_assurance(replies), hurried);
   };
   const auto enough = [&](const cluster::Replies<cluster::Poll>& replies) { return judge(replies).peers.empty(); };
   const cluster::Poll request{{}, record->stream, record->next, awaited_.grace_used};
@@ -130,11 +169,14 @@ wire::Task<Attendance> Sealer::call_roll(cluster::Ref<wire::Span> span, const Fe
                       .segments = delivered_in(fenced.slices),
                       .deliverable = has_its_holders(ledger, *record, *span),
                       .given_up = fenced.given_up,
-                      .polled = awaited_.elastic};
+                      .polled = awaited_.elastic,
+                      .belated = was_planned_late(*span, record->next)};
   const bool is_large = std::max(window.segments.size(), job()->table->current().lives.size()) >= kLargeJobWorkers;
-  auto call = [table = job()->table, window = std::move(window), &crashes = context_.crashes,
-               work = cluster::chore_of(record->stream, cluster::Chore::sealing)] {
-    return cluster::attempt(crashes, work, window.window, [&] { return take_attendance(*table, window); });
+  auto call = [table = job()->table, window = std::move(window), &crashes = context_.crashes, stream = record->stream] {
+    auto attendance = unless_given_up(crashes, stream, window.window, [&] { return take_attendance(*table, window); });
+    if (attendance) return *std::move(attendance);
+    return cluster::attempt(crashes, cluster::chore_of(stream, cluster::Chore::bare_sealing), window.window,
+                            [&] { return take_bare_attendance(*table, window); });
   };
   if (!is_large) co_return call();
   co_return co_await wire::offload(context_.loop, wire::Lane::analysis, std::move(call));

@@ -1,6 +1,6 @@
 // Takes a job's record one window on: it polls the holders until nothing more is awaited (arrivals.hpp), fences them
-// (fence.hpp), decides who was there (attendance.hpp), and commits. Any number of peers may try the same step at once,
-// and the ledger takes one of them.
+// (fence.hpp), decides who was there (attendance.hpp, or else bare_attendance.hpp), and commits. Any number of peers
+// may try the same step at once, and the ledger takes one of them.
 #pragma once
 
 #include "assembler/arrivals.hpp"
@@ -39,6 +39,7 @@ class Sealer {
   std::string name_;
   Awaited awaited_;
   std::optional<Nanos> all_in_at_;  // when this step first found nothing to wait for
+  bool waits_blindly_ = false;      // in this step, as the statements cannot be made sense of
 };
 
 }  // namespace holdup::assembler

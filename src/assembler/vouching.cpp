@@ -49,7 +49,9 @@ Nanos end_of_doubt(const std::vector<const Vouched*>& earlier, const wire::Vouch
     const bool is_same_block = each->vouch.first == vouch.first && each->vouch.count == vouch.count;
     const bool had_ended = std::max(end_of(*each), each->vouch.began + wire::kClockError) <= vouch.began;
     const bool was_unknown = each->vouch.began < vouch.coordinated_from || (vouch.coordinated_from != 0 && had_ended);
-    if (!is_same_block || was_unknown) return kStillStands;
+    // A process that opened after its release may have had other numbers from a coordinator that was never heard.
+    const bool opened_after = each->vouch.is_dismissed() && each->opened >= each->vouch.until;
+    if ((!is_same_block && !opened_after) || was_unknown) return kStillStands;
     end = std::max(end, each->doubted_until);
   }
   if (earlier.empty() || end_of(*earlier.back()) > vouch.began) return end;

@@ -14,7 +14,6 @@ namespace holdup::cluster {
 namespace {
 
 constexpr std::uint64_t kDeathsToBar = 2;
-constexpr int kFailuresToGiveUp = 3;
 constexpr std::size_t kMostFailuresKept = 4096;
 // A death this far from the last one's windows has nothing to do with them.
 constexpr WindowId kProbationWindows = 60;

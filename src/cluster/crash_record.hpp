@@ -15,6 +15,8 @@
 
 namespace holdup::cluster {
 
+inline constexpr int kFailuresToGiveUp = 3;
+
 // Keeps input that crashes the analysis from doing so at every boot. A thread that crashes notes in a file which window
 // it was working on. A peer that is killed notes nothing, as that is no window's doing. After one crash the window is a
 // suspect: each step on it is first rehearsed in a child process, with nothing else running. A second crash, usually

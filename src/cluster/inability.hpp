@@ -38,7 +38,7 @@ auto attempt(CrashRecord& crashes, StreamId stream, WindowId window, const Step&
 
 // Other work on a window is recorded apart from its analysis, each kind as if it were of another stream.
 constexpr StreamId census_of(StreamId stream) { return ~stream; }
-enum class Chore : StreamId { sealing = 1, head_count = 2, fresh_start = 3, early_answer = 4 };
+enum class Chore : StreamId { sealing = 1, head_count = 2, fresh_start = 3, early_answer = 4, bare_sealing = 5 };
 constexpr StreamId chore_of(StreamId stream, Chore chore) { return stream ^ static_cast<StreamId>(chore) << 60U; }
 
 // An Ask's answer that stands for Unable begins with the one byte that MessagePack never uses.

@@ -1,6 +1,7 @@
 // Each rule of attendance.hpp and precedence.hpp, in the shortest story that needs it.
 #include <gmock/gmock.h>
 
+#include "assembler/bare_attendance.hpp"
 #include "assembler/scripted_source.hpp"
 
 namespace holdup::assembler {
@@ -37,7 +38,10 @@ class Attend : public testing::Test {
       }
       tell_of_deaths(fenced);
       if (tampers.contains(next)) tampers.at(next)(fenced);
-      table = results.emplace_back(take_attendance(table, fenced)).table;
+      table = results
+                  .emplace_back((next >= bare.first && next <= bare.second ? take_bare_attendance : take_attendance)(
+                      table, fenced))
+                  .table;
     }
     return results[window];
   }
@@ -69,6 +73,7 @@ class Attend : public testing::Test {
   std::vector<ScriptedSource> sources;
   std::map<std::pair<wire::SourceId, int>, Arrival> losses;
   std::map<int, std::function<void(FencedWindow&)>> tampers;
+  std::pair<int, int> bare{-1, -1};  // the first and last window whose attendance fails
   cluster::SourceTable table;
   std::deque<Attendance> results;
 };
@@ -256,6 +261,57 @@ TEST_F(Attend, AndOneOfANewSourceWhoseTwoHellosShareAWindow) {
   told.deadline = second.deadline;
   tampers[4] = [&](FencedWindow& fenced) { fenced.statements.insert(fenced.statements.end(), {second, told}); };
   EXPECT_THAT(at(4).spec.missed, ElementsAre(0, 1));
+}
+
+TEST_F(Attend, ABareAttendanceListsEveryoneAndTheJobGoesOnInItsGeneration) {
+  add(kPair, {{0}});
+  add(kPair, {{1, 0, 25}}, 25);
+  bare = {2, 2};
+  EXPECT_THAT(at(2).spec.replaced, ElementsAre(0, 1));
+  EXPECT_NE(at(2).spec.unanalysed, analysis::Unanalysed::no);
+  EXPECT_TRUE(is_complete(3));
+  EXPECT_THAT(at(3).spec.ended, ElementsAre(1));
+  EXPECT_EQ(at(3).spec.generation, at(1).spec.generation);
+}
+
+TEST_F(Attend, ItMayBeAJobsFirst) {
+  add(kPair, {{0}, {1}});
+  bare = {0, 1};
+  EXPECT_TRUE(is_complete(2));
+  for (const int window : {0, 1, 2, 3}) EXPECT_EQ(at(window).spec.generation, 1);
+}
+
+TEST_F(Attend, ASourceThatOnlyABareAttendanceHeardIsListedUntilItExpires) {
+  add({}, {{0}});
+  lose(add({}, {{7, 25}}), 3, 70);
+  bare = {2, 2};
+  EXPECT_THAT(at(61).spec.refused, ElementsAre(7));
+  EXPECT_THAT(at(62).spec.expired, ElementsAre(7));
+  EXPECT_TRUE(is_complete(63));
+}
+
+TEST_F(Attend, SoIsAProcessThatWasVouchedForOnlyThere) {
+  add({}, {{0}});
+  bare = {2, 2};
+  tampers[2] = [](FencedWindow& fenced) { fenced.statements.back().vouches = {{20, 10, time_at(25)}}; };
+  EXPECT_THAT(at(3).spec.silent, ElementsAre(20));
+}
+
+TEST_F(Attend, ItSetsAsideWhatTheAnalysisHasNoPlaceFor) {
+  add(kPair, {{0}, {1}});
+  add({"b", 5}, {{4, 20}});
+  bare = {2, 2};
+  EXPECT_THAT(at(2).spec.refused, ElementsAre(0, 1, 4));
+  EXPECT_THAT(at(2).spec.refused_events, ElementsAre(testing::Pair(4, testing::Gt(0))));
+  EXPECT_EQ(at(2).set_aside.size(), 1);
+}
+
+TEST_F(Attend, AJobEndsThoughEveryAttendanceIsBare) {
+  add(kPair, {{0}, {1}}, kForEver, 25);
+  bare = {1, 100};
+  EXPECT_THAT(at(50).spec.refused, ElementsAre(0, 1));
+  EXPECT_TRUE(at(65).over);
+  EXPECT_FALSE(at(65).reported);
 }
 
 TEST_F(Attend, ASteadyJobDoesNotChangeItsTable) {

@@ -357,6 +357,24 @@ TEST_F(Stating, NoWatermarkVouchesForTheTrueTimeOfWhatAJumpHasDropped) {
   EXPECT_LE(cluster.statements(kHello).back().unacknowledged_from, window_of(truly));
 }
 
+TEST_F(Stating, AJumpLeavesTheTimeOfAVouchThatPeersKnow) {
+  const auto stated_times = [this] {
+    Statement statement;
+    courier->vouches().state(statement);
+    return std::pair(statement.vouches.at(0).began, statement.vouches.at(1).began);
+  };
+  open(0);
+  const Nanos known = now();
+  courier->vouches().vouch(10, 10, known);
+  keep_up(25);
+  const Nanos ahead = now() + 60 * kSecond;
+  courier->vouches().vouch(20, 10, ahead);
+  courier->restamp(-600, {});
+  EXPECT_EQ(stated_times(), std::pair(known, now()));
+  courier->restamp(50, {});
+  EXPECT_EQ(stated_times(), std::pair(known, now()));
+}
+
 TEST_F(Stating, AJumpBackMakesNoSecondWatermarkForAWindow) {
   end(open(0));
   keep_up(5);

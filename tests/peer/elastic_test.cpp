@@ -47,6 +47,17 @@ TEST_F(Elastic, ADeadProcessAndAFailedWorkerAreListedForAMinute) {
   EXPECT_EQ(amiss_through(65), "2-61: 5 silent, 10 silent; 62: 5 silent, 10 silent, 5 expired, 10 expired");
 }
 
+TEST_F(Elastic, AProcessThatExitsLateInALongOutageIsListedThroughoutIt) {
+  Source& leaving = launch(run, {10});
+  at(8.5);
+  kill_peers();
+  at(78.5);
+  kill(leaving);
+  at(80.5);
+  start_peers();
+  for (int window = 14; window <= 78; ++window) EXPECT_TRUE(report(window).lists(10)) << window;
+}
+
 TEST_F(Elastic, AProcessThatDeclaresWorkersIsTold) {
   driver.open(5);
   at(1.5);
@@ -505,6 +516,21 @@ TEST_F(Coordinated, SoDoesOneThatHadOtherNumbersAndTheNextCoordinatorInheritsThe
   at(80.5);
   executor.finish();
   EXPECT_THAT(amiss_through(83), testing::EndsWith("-79: 11 replaced; 80-83: 11 silent"));
+}
+
+TEST_F(Coordinated, ThatDoubtEndsIfTheProcessOpenedAfterItsCoordinatorHadClosed) {
+  at(0.5);
+  driver.vouch(20, 10);
+  at(1.5);
+  driver.finish();
+  at(2.5);
+  launch(run, {21});  // for a coordinator that is never heard
+  at(3.5);
+  Source& successor = launch(run, {0});
+  successor.vouch(21, 4);
+  successor.coordinate();
+  EXPECT_TRUE(report(20).lists(21));
+  EXPECT_TRUE(report(25).complete);
 }
 
 TEST_F(Coordinated, OneThatItsLastCoordinatorReleasedDoesSoForTwentySeconds) {

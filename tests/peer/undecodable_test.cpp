@@ -21,9 +21,10 @@ class Undecodable : public NodeFixture {
 
   Undecodable() { courier_.open(kKey, world.now()); }
 
-  // Returns a window in which the analysis, the census and these have each crashed every peer twice.
-  WindowId poison(std::initializer_list<cluster::Chore> chores);
-  void check();
+  // Returns a window in which these have each crashed every peer twice, as have the analysis and the census unless it
+  // `decodes`.
+  WindowId poison(std::initializer_list<cluster::Chore> chores, bool decodes = false);
+  void check(WindowId poisoned);
   void check_counting();
   void check_sealing();
 
@@ -60,14 +61,14 @@ class Undecodable : public NodeFixture {
                           [this](const Blob& segment) { courier_.submit({segment}); }};
 };
 
-WindowId Undecodable::poison(std::initializer_list<cluster::Chore> chores) {
+WindowId Undecodable::poison(std::initializer_list<cluster::Chore> chores, bool decodes) {
   run_job_for(8 * kSecond);
   const StreamId stream = unpack<cluster::Manifest>(published(0).manifest).stream;
   const WindowId poisoned = window_at(world.now()) + 40;
   const test::ScratchDirectory directory;
   crash_file = directory.path() / "crashes";
   for (const StreamId step : {stream, stream, cluster::census_of(stream), cluster::census_of(stream)}) {
-    note_crash(step, poisoned);
+    if (!decodes) note_crash(step, poisoned);
   }
   for (const cluster::Chore chore : chores) {
     for (int crash = 0; crash < 2; ++crash) note_crash(cluster::chore_of(stream, chore), poisoned);
@@ -86,12 +87,11 @@ void Undecodable::check_counting() {
 }
 
 void Undecodable::check_sealing() {
-  const WindowId poisoned = poison({cluster::Chore::sealing});
+  const WindowId poisoned = poison({cluster::Chore::sealing, cluster::Chore::bare_sealing});
   EXPECT_EQ(unpack<cluster::JobRecord>(*server.contents().at(cluster::keys::job("j")).value).next, poisoned);
 }
 
-void Undecodable::check() {
-  const WindowId poisoned = poison({});
+void Undecodable::check(WindowId poisoned) {
   EXPECT_EQ(unpack<cluster::Manifest>(published(poisoned).manifest).spec.unanalysed, analysis::Unanalysed::undecodable);
   const auto counted = nlohmann::json::parse(published(poisoned).report());
   EXPECT_EQ(counted["unanalysed"], "fault");
@@ -104,14 +104,19 @@ void Undecodable::check() {
 
 // In a process of its own, since a peer with a crash file catches signals for good.
 TEST_F(Undecodable, WindowIsCountedFromItsHeadersAndTheJobGoesOn) {
-  EXPECT_EXIT((check(), std::_Exit(HasFailure() ? 1 : 0)), testing::ExitedWithCode(0), "");
+  EXPECT_EXIT((check(poison({})), std::_Exit(HasFailure() ? 1 : 0)), testing::ExitedWithCode(0), "");
+}
+
+TEST_F(Undecodable, SoIsOneWhoseSealingHasCrashedPeers) {
+  EXPECT_EXIT((check(poison({cluster::Chore::sealing}, true)), std::_Exit(HasFailure() ? 1 : 0)),
+              testing::ExitedWithCode(0), "");
 }
 
 TEST_F(Undecodable, WindowIsNotCountedAgainOnceThatHasCrashedPeersToo) {
   EXPECT_EXIT((check_counting(), std::_Exit(HasFailure() ? 1 : 0)), testing::ExitedWithCode(0), "");
 }
 
-TEST_F(Undecodable, WindowIsNotSealedAgainOnceThatHasCrashedPeers) {
+TEST_F(Undecodable, WindowIsNotSealedAgainOnceTheFallbackHasCrashedPeersToo) {
   EXPECT_EXIT((check_sealing(), std::_Exit(HasFailure() ? 1 : 0)), testing::ExitedWithCode(0), "");
 }
 

@@ -585,7 +585,13 @@ class Audit {
         return false;
       return std::ranges::none_of(tenancy_.tenants_of(vouch), [&](const Tenancy::Tenant& tenant) {
         const Standing& standing = standing_of(tenant.process);
-        const bool has_finished = standing.departed && tenancy_.was_told(vouch, vouch.began, *standing.closed);
+        // The vouch may be that of a process which was in the block first, and has been given up since.
+        const auto was_lost_since = [&](const Tenancy::Tenant& other) {
+          return other.opened < tenant.opened && standing_of(other.process).out >= standing.closed &&
+                 tenancy_.may_be_meant(other, vouch, window_);
+        };
+        const bool has_finished = standing.departed && tenancy_.was_told(vouch, vouch.began, *standing.closed) &&
+                                  std::ranges::none_of(tenancy_.tenants_of(vouch), was_lost_since);
         return (standing.closed == window_ || has_finished) && tenant.opened < close_of(window_) &&
                tenancy_.is_plainly_meant(tenant, vouch, window_);
       });

@@ -127,7 +127,8 @@ bool Courier::restamp(SliceId slices, std::vector<Blob> more) {
       for (const Parcel& parcel : lot.parcels) source.recount(parcel.header);
     }
   }
-  vouches().move_by(slices * kSliceLength);
+  // Peers know a vouch by its time, and may have heard any that is not in the future.
+  if (unsent || slices < 0) vouches().move_by(slices * kSliceLength);
   registrar_.disregard_replies();
   return unsent;
 }

@@ -53,12 +53,18 @@ void Vouches::note_acknowledged(WindowId window) {
   }
 }
 
+// The times of acknowledged windows stay, as peers have them.
 void Vouches::move_by(Nanos step) {
-  sure_from_ += step;
-  acknowledged_until_ += step;
-  if (untracked_) untracked_ = {untracked_->worker, untracked_->from + step, untracked_->until + step};
-  const auto shift = [step](wire::Vouch& vouch) {
-    for (Nanos* time : {&vouch.began, &vouch.until, &vouch.coordinated_from}) *time += *time == 0 ? 0 : step;
+  const auto move = [this, step](Nanos& time) {
+    if (time != 0 && time >= acknowledged_until_) time = std::max(time + step, acknowledged_until_);
+  };
+  move(sure_from_);
+  if (untracked_) {
+    move(untracked_->from);
+    move(untracked_->until);
+  }
+  const auto shift = [&](wire::Vouch& vouch) {
+    for (Nanos* time : {&vouch.began, &vouch.until, &vouch.coordinated_from}) move(*time);
   };
   for (auto& [first, vouch] : standing_) shift(vouch);
   std::ranges::for_each(dismissed_, shift);
