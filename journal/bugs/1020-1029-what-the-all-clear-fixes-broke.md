@@ -14,7 +14,7 @@ The first five were caused by the fixes, and none of the random jobs had shown t
 
 A stream's stop is no longer `may_be_routine`, since its input does not wait. A training job that hangs in a new operator still pages up to five minutes later than it did.
 
-These stay open. The release before has them too.
+These were [fixed later](1027-1029-batches-and-slow-input.md). The release before has them too.
 
 - **1027.** Batches that grow by more runs in a step, as in gradient accumulation, are a slow stage (`OpenBug.BatchesThatGrowByMoreRunsAreASlowStage`). No fix was tried.
 - **1028.** Input with no backlog that falls little by little is `fine` (`NoBacklog.AFetchThatSlowsLittleByLittle*`). Its events are those of an evening, and no fix was tried.

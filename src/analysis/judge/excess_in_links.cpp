@@ -22,6 +22,13 @@ std::array<std::vector<Nanos>, 2> sample_delays(const Case& now) {
       continue;
     delays[is_local(now, ends) ? 1 : 0].push_back(rough_exp(link.woken_logs / link.woken));
   }
+  // A window may hold only that part of a long step in which the slow links are used.
+  for (const auto& [ends, link] : now.before.links) {
+    const auto again = now.seen.links.find(ends);
+    if (link.delay > 0 && link.age + 1 < now.span && link_hash(ends.first, ends.second) <= now.seen.link_limit &&
+        (again == now.seen.links.end() || again->second.woken == 0))
+      delays[is_local(now, ends) ? 1 : 0].push_back(link.delay);
+  }
   return delays;
 }
 

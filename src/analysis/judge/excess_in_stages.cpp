@@ -172,7 +172,12 @@ std::optional<Finding> StageExcess::against_past(const std::string& op, const Li
   // More input makes the outputs later, but no record dearer.
   const bool dearer =
       stage.counts_records && stage.lessons > 0 && like.cost.typical >= times(stage.usual_cost, kMarked);
-  const bool harmed = symptom_.is_slower() || (dearer && symptom_.strain >= beyond(kNotable, kOne));
+  // What is left of a window after shedding may not show the job's speed, but the costs in it are true.
+  const bool speaks_for_itself = !now_.shows_speed() && stage.lessons >= kLeastPast && now_.is_flat_out() &&
+                                 like.cost.typical >= times(stage.usual_cost, kOverdue) &&
+                                 !has_only_smaller_runs(now_, symptom_, stage, like);
+  const bool harmed =
+      symptom_.is_slower() || (dearer && symptom_.strain >= beyond(kNotable, kOne)) || speaks_for_itself;
   if (!finding || factor < (kOne + kNotable) / 2 || !(harmed || now_.accuses(finding->culprit))) return std::nullopt;
   // Its first runs may have been too long to be timed before. Nor is one new that had a turn in an earlier phase.
   if (stage.lessons == 0 && (stage.from_start || stage.turn_cost > 0)) return std::nullopt;
