@@ -15,3 +15,18 @@ The script now says `skew` in 30 of 30 reports.
 the input, which is what this fix costs. I judged that rarer than a task that reads with settings. `test_a_larger_shard_shows_beside_something_constant_that_is_larger_still` is expected to fail.
 
 I rejected three other rules on paper. A higher threshold makes the records fall as an input grows past it. A sum hides nearly as much. Scaling by each worker's first task gives the workers different units.
+
+## 1040, in part
+
+A live job showed the verdict, which had only been inferred. Beside a shared input of 2 MB, or a constant result of that size, one pinned shard grew from 50 to 200 kB. All 60 reports called its healthy worker slow.
+
+**Fix.** A worker follows three parts of each operator's tasks: the largest input, the other inputs, and the result. If they had been steady for four tasks and one grows, the records grow with it, but no more than the task's time has.
+All 60 reports now say `skew`. With the same shard and a slow worker, all 60 still name the worker.
+
+Scaling by the part alone would be wrong for the commonest task, whose small result varies with no effect on its work. My first version let a part that had grown long ago excuse a later slowdown, so the shortest time of the larger shard now counts.
+
+**Tests.** Four cases of `test_a_shard_that_grows_counts_as_far_as_its_task_takes_longer` fail without the fix. Its other two, and the two tests after it, are controls.
+
+**Cost.** A worker that becomes slow just as a steady part grows is taken to have more work.
+
+**Left.** A worker whose shard was large from its first task has nothing to compare with. That needs sizes from other workers, or two numbers in the format. The expected failure stays.

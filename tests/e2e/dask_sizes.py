@@ -28,7 +28,7 @@ KINDS: dict[str, Callable[[list[str]], object]] = {
 def measured(kind: str, length: int, by_name: bool) -> int:
     value = KINDS[kind]([str(row).zfill(length) for row in range(500)])
     call = specs.Task("key", print, batch=value) if by_name else specs.Task("key", print, value)
-    return input_bytes(SimpleNamespace(dependencies=(), run_spec=call))
+    return sum(input_bytes(SimpleNamespace(dependencies=(), run_spec=call)))
 
 
 def growth(kind: str) -> float:

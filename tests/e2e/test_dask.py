@@ -8,6 +8,7 @@ import subprocess
 import time
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 from unittest.mock import Mock
 
 import pytest
@@ -150,7 +151,50 @@ def test_a_key_gives_its_partition(key: object, partition: int | None) -> None:
     assert partition_in(key) == partition
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the larger of the input and the result counts")
+def last_tasks_mib(monkeypatch: pytest.MonkeyPatch, tasks: list[tuple[list[int], int, float]]) -> float:
+    """Its records. Each task has its inputs and its result in MiB, and its time."""
+    threads, clock = Threads(loop := Mock(number=1000), "worker"), Mock(return_value=0.0)
+    monkeypatch.setattr("holdup.dask._threads.time", Mock(monotonic=clock))
+    worker = loop.job.worker.return_value
+    for inputs, result, seconds in tasks:
+        worker.reset_mock()
+        task = Mock(prefix="fit", run_spec=None, dependencies=[Mock(nbytes=each << 20) for each in inputs])
+        assert (thread := threads.begin_task(task, (0, 0)))
+        clock.return_value += seconds
+        threads.end_task(thread, result << 20)
+    return float(sum(call.args[-1] for call in worker.run.call_args_list + worker.add_records.call_args_list) / 1024)
+
+
+@pytest.mark.parametrize(
+    "usual, later, mib",
+    [
+        (([15, 1], 0, 1), ([15, 4], 0, 4), 64),  # beside a shared input
+        (([16], 1, 1), ([16], 4, 4), 64),  # which reads its own shard
+        (([1], 16, 1), ([4], 16, 4), 64),  # beside a constant result
+        (([1], 16, 1), ([2], 16, 8), 32),  # on a worker that is also slow
+        (([1], 16, 1), ([1], 16, 4), 16),  # only the worker is slow
+        (([16], 1, 1), ([16], 4, 1), 16),  # the result takes no time
+    ],
+)
+def test_a_shard_that_grows_counts_as_far_as_its_task_takes_longer(
+    monkeypatch: pytest.MonkeyPatch, usual: Any, later: Any, mib: int
+) -> None:
+    assert last_tasks_mib(monkeypatch, 5 * [usual] + 20 * [later]) == mib
+
+
+@pytest.mark.parametrize("seconds", [1, 2])
+def test_a_part_that_grew_earlier_does_not_excuse_a_slow_worker(monkeypatch: pytest.MonkeyPatch, seconds: int) -> None:
+    tasks = 5 * [([64], 1, 1.0)] + 5 * [([64], 32, float(seconds))] + [([64], 32, 8.0)]
+    assert last_tasks_mib(monkeypatch, tasks) == 64 * seconds
+
+
+def test_results_that_have_always_varied_do_not_excuse_a_slow_worker(monkeypatch: pytest.MonkeyPatch) -> None:
+    assert last_tasks_mib(monkeypatch, 5 * [([16], 4, 1.0), ([16], 1, 1.0)] + [([16], 4, 4.0)]) == 16
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a worker that has seen no smaller shard counts only the larger size"
+)
 @pytest.mark.parametrize("growing", ["input", "result"])
 def test_a_larger_shard_shows_beside_something_constant_that_is_larger_still(growing: str) -> None:
     def records(shard_bytes: int) -> int:

@@ -14,12 +14,10 @@ _SAMPLED_CELLS = 101  # of an array, whose columns may differ widely
 _CELL_BYTES = 8
 
 
-def input_bytes(task: Any) -> int:
-    """Of its dependencies, and of the arrays and collections among its own arguments."""
-    size = sum(dependency.nbytes or 0 for dependency in list(task.dependencies))
-    for argument in (*getattr(task.run_spec, "args", ()), *getattr(task.run_spec, "kwargs", {}).values()):
-        size += _bytes_of(argument)
-    return int(size)
+def input_bytes(task: Any) -> list[int]:
+    """Of each of its dependencies, and of the arrays and collections among its own arguments."""
+    arguments = *getattr(task.run_spec, "args", ()), *getattr(task.run_spec, "kwargs", {}).values()
+    return [*(int(each.nbytes or 0) for each in list(task.dependencies)), *map(_bytes_of, arguments)]
 
 
 def _bytes_of(value: Any, depth: int = 0, most: int = _MOST_PARTS) -> int:

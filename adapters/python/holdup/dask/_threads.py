@@ -9,13 +9,15 @@ from __future__ import annotations
 import itertools
 import os
 import threading
+import time
 from collections.abc import Hashable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 from holdup import NO_OP, Operator, Worker
 from holdup._stacks import Stack, is_own, stacks_of
 from holdup.dask._event_loop import NUMBERS_PER_WORKER, TASK_CHANNEL, EventLoop
+from holdup.dask._growth import Growth
 from holdup.dask._labels import Label
 from holdup.dask._names import Names
 from holdup.dask._sizes import input_bytes
@@ -30,7 +32,8 @@ class Thread:
     thread: threading.Thread
     key: Hashable | None = None  # of the task that it runs
     op: Operator = NO_OP
-    records: int = 0  # that it was seen to be given
+    inputs: list[int] = field(default_factory=list)  # the bytes that it was seen to be given
+    began: float = 0
 
 
 def _place_in_code(stack: Stack) -> str:
@@ -47,21 +50,23 @@ class Threads:
         self._finished: dict[Hashable, Thread] = {}  # by task, until the event loop hears of it
         self._handovers = itertools.count()
         self._names = Names()
+        self._growth = Growth()
 
     def begin_task(self, task: Any, label: Label) -> Thread | None:
         """On the task's thread, as is `end_task`."""
         thread = self._threads.get(threading.current_thread()) or self._open()
         if thread:
-            records = input_bytes(task) // _RECORD_BYTES
-            thread.key, thread.op, thread.records = task.key, self._op_of(task), records
+            thread.key, thread.op, thread.inputs = task.key, self._op_of(task), input_bytes(task)
+            thread.began = time.monotonic()
             self.unblock(thread)
-            thread.worker.run(thread.op, records)
+            thread.worker.run(thread.op, sum(thread.inputs) // _RECORD_BYTES)
             thread.worker.task(*label)
         return thread
 
     def end_task(self, thread: Thread, result_bytes: int) -> None:
         """Any task may read or make more input than it was seen to be given, and only its result shows how much."""
-        if (unseen := max(1, result_bytes // _RECORD_BYTES) - thread.records) > 0:
+        size = self._growth.size_of(thread.op, thread.inputs, result_bytes, time.monotonic() - thread.began)
+        if (unseen := max(1, size // _RECORD_BYTES) - sum(thread.inputs) // _RECORD_BYTES) > 0:
             thread.worker.add_records(unseen)
         thread.worker.wait()
         key, thread.key = thread.key, None
