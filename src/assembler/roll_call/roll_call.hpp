@@ -1,0 +1,108 @@
+// What the steps of `take_attendance` share while they work out one window. attendance.cpp gives their order.
+#pragma once
+
+#include <algorithm>
+#include <limits>
+#include <set>
+
+#include "assembler/attendance.hpp"
+#include "assembler/elastic_run.hpp"
+
+namespace holdup::assembler::roll_call {
+
+using cluster::LatestLife;
+using cluster::Run;
+using cluster::Source;
+using wire::LifeState;
+using wire::SourceId;
+using wire::Statement;
+
+inline constexpr Nanos kNever = std::numeric_limits<Nanos>::max();
+
+constexpr std::uint16_t bit(int slice) { return static_cast<std::uint16_t>(1U << static_cast<unsigned>(slice)); }
+
+// Adds one if there is none.
+Run& run_of(std::vector<Run>& runs, const wire::Launch& launch);
+void note_break(Run& run, Nanos time);
+
+// What the window has of one source.
+struct Showing {
+  std::size_t run = 0;
+  bool spoke = false, closed = false, departs = false, stopped = false;
+  Nanos known_until = kNever;    // when the table had last heard of it, if it was in the table
+  bool closed_the_last = false;  // and so named every worker that had run by then
+  bool has_segments = false, analysed = false;
+  bool drops_out = false;                       // of its run, as it has expired or been replaced
+  std::map<WorkerId, wire::Life> lives;         // as it closed the window
+  std::map<segment::Key, std::uint16_t> named;  // likewise
+  std::map<segment::Key, wire::Recorded> shed;  // those of them with slices that were
+
+  bool is_heard() const { return spoke || has_segments; }
+  std::uint16_t shed_of(segment::Key key) const { return shed.contains(key) ? shed.at(key).shed : 0; }
+};
+
+// Whose a segment is. One that no source can be found for counts as the present run's.
+struct Origin {
+  SourceId source = 0;
+  std::size_t run = 0;
+};
+
+struct RollCall {
+  std::vector<Run>& runs() { return result.table.runs; }
+  Run& current() { return runs()[analysed_run]; }
+  Source& source(SourceId id) { return runs()[showings.at(id).run].sources.at(id); }
+  Run* among_replaced(SourceId id);
+  void admit(const wire::Launch& launch, SourceId id, Source known);
+  void readmit(Run& replaced, SourceId id);
+  bool has_opened(SourceId id, WorkerId worker) { return std::ranges::binary_search(source(id).workers, worker); }
+  // Whether the analysis has a place for the worker. Each holder keeps an elastic job to the limit, but not all
+  // together.
+  bool enrol(WorkerId worker);
+  const wire::Vouch* dismissal_of(std::size_t run, cluster::Handle handle, WorkerId worker) const;
+  bool leaves(SourceId id) const { return showings.at(id).departs || showings.at(id).drops_out; }
+
+  const cluster::SourceTable& before;
+  const FencedWindow& fenced;
+  const Nanos start = window_start(fenced.window), end = window_start(fenced.window + 1);
+  Attendance result{.table = before};
+  std::size_t analysed_run = 0;
+  std::map<SourceId, Showing> showings;
+  std::map<SourceId, WindowId> lacking_from;  // the earliest that any of its statements gives
+  std::map<segment::Key, Origin> origins;
+  Overlaps overlaps{fenced.window};
+  bool any_analysed = false;
+  bool all_leave = false;                            // no source stays in any run
+  std::map<std::size_t, cluster::Turnout> turnouts;  // by elastic run
+  std::map<std::size_t, Vouching> vouchings;         // likewise
+  std::set<WorkerId> at_fault;  // those of the silent that some process lacks which was not stopped on purpose
+  std::set<WorkerId> enrolled, silent, refused, missed, expired, replaced;
+  std::vector<WorkerId> unborn, lost;
+  std::map<WorkerId, std::uint64_t> refused_events;
+};
+
+// statements.cpp
+void begin(RollCall& call);
+void hear_statements(RollCall& call);
+void hear_stops(RollCall& call);
+void hear_coordinators(RollCall& call);
+
+// origins.cpp
+void trace_segments(RollCall& call);
+
+// launches.cpp
+void choose_run(RollCall& call);
+void set_segments_aside(RollCall& call);
+void count_generation(RollCall& call);
+void name_version(RollCall& call);
+
+// listing.cpp
+void list_undelivered(RollCall& call);
+void list_shed(RollCall& call);
+void list_lives(RollCall& call);
+void list_owed(RollCall& call);
+
+// expiry.cpp
+void expire(RollCall& call);
+void list_replaced(RollCall& call);
+
+}  // namespace holdup::assembler::roll_call

@@ -1,0 +1,230 @@
+// Enters what the sources and their coordinators state about the window into the table.
+#include <algorithm>
+#include <bit>
+#include <ranges>
+
+#include "assembler/roll_call/roll_call.hpp"
+#include "assembler/stops.hpp"
+#include "wire/placement.hpp"
+
+namespace holdup::assembler::roll_call {
+namespace {
+
+void note_death(Source& known, Nanos time) {
+  known.died_by = known.died_by == 0 ? time : std::min(known.died_by, time);
+}
+
+void note_life(RollCall& call, Run& run, const Statement& statement, const wire::Life& stated) {
+  const bool closes = statement.closes(call.fenced.window);
+  if (!closes && stated.began >= call.end) return;  // a hello may be filed under a window long past
+  LatestLife life{statement.source, stated.state, stated.began, std::min(stated.until, call.end)};
+  if (!closes && stated.until > call.end) life.state = LifeState::running;
+  if (life.state == LifeState::running && statement.kind == Statement::Kind::goodbye) life.state = LifeState::failed;
+  if (life.is_lost() && life.until >= call.start) note_break(run, life.until);
+  Nanos& heard_until = call.source(statement.source).heard_until;
+  heard_until = std::max(heard_until, life.until);
+
+  const auto order = [](const LatestLife& each) { return std::tuple(each.until, each.began, each.state); };
+  LatestLife& latest = run.lives.try_emplace(stated.worker, life).first->second;
+  const bool corrects = closes && latest.source == statement.source && latest.state <= LifeState::expired;
+  if (corrects || order(life) > order(latest)) latest = life;
+}
+
+// A provisional watermark comes first, and may tell of less that was shed.
+void note_recorded(RollCall& call, wire::Recorded recorded, Showing& showing) {
+  const segment::Key key{recorded.worker, recorded.incarnation};
+  showing.named[key] |= recorded.slices;
+  recorded.shed &= recorded.slices & (bit(wire::Shed::kMostSlices) - 1U);
+  if (recorded.shed == 0) return;
+  showing.shed[key] = recorded;
+  call.result.spec.shed = std::max<int>(call.result.spec.shed, std::bit_width(recorded.shed));
+}
+
+void note_workers(RollCall& call, const Statement& statement) {
+  std::vector<WorkerId>& workers = call.source(statement.source).workers;
+  const auto known = std::ssize(workers);
+  for (const wire::Life& life : statement.lives) {
+    const bool was_unstated = call.source(statement.source).unstated.erase(life.worker) > 0;
+    if (!was_unstated && std::binary_search(workers.begin(), workers.begin() + known, life.worker)) continue;
+    workers.push_back(life.worker);
+    WindowId from = call.lacking_from.at(statement.source);
+    // An earlier hello may have told of the lost windows before the source knew of this worker.
+    const Nanos known_until = call.showings.at(statement.source).known_until;
+    const bool lived_since = known_until != kNever && (life.state == LifeState::running || life.until > known_until);
+    if (lived_since && life.first_window() > 0) from = std::min(from, life.first_window());
+    // Any statement but a goodbye may be followed by another life that is lost too.
+    const bool was_over =
+        statement.kind == Statement::Kind::goodbye && life.was_lived() && life.until < window_start(from);
+    const bool is_new = call.showings.at(statement.source).closed_the_last || life.first_window() >= call.fenced.window;
+    if (from >= call.fenced.window || was_over || is_new) continue;
+    call.missed.insert(life.worker);
+    WindowId& earliest = call.result.spec.missed_from;
+    earliest = earliest == 0 ? from : std::min(earliest, from);
+  }
+  if (std::ssize(workers) == known) return;
+  std::ranges::sort(workers);
+  workers.erase(std::ranges::unique(workers).begin(), workers.end());
+}
+
+void hear(RollCall& call, const Statement& statement) {
+  if (Run* replaced = call.among_replaced(statement.source)) call.readmit(*replaced, statement.source);
+  if (!call.showings.contains(statement.source)) {
+    call.admit(statement.launch, statement.source,
+               {.began = statement.began,
+                .process = statement.process,
+                .heard_until = std::clamp<Nanos>(statement.began, 1, call.end),
+                .version = statement.version,
+                .whereabouts = statement.whereabouts});
+  }
+  Showing& showing = call.showings.at(statement.source);
+  Run& run = call.runs()[showing.run];
+  if (run.launch != statement.launch) return;
+  run.began = std::min(run.began, statement.began);
+  const bool closes = statement.closes(call.fenced.window);
+  showing.spoke = true;
+  showing.closed |= closes;
+  if (statement.kind == Statement::Kind::goodbye) {
+    showing.departs = true;
+    WindowId& deadline = call.result.table.departed[statement.source];
+    deadline = std::max(deadline, statement.deadline);
+  }
+  if (closes && statement.window == call.fenced.window) {
+    for (const wire::Recorded& each : statement.segments) note_recorded(call, each, showing);
+  }
+  WindowId& resumes_with = call.source(statement.source).resumes_with;
+  resumes_with = std::max(resumes_with, statement.resumes_with);
+  note_workers(call, statement);
+  for (const wire::Life& life : statement.lives) {
+    if (closes) showing.lives[life.worker] = life;
+    if (life.was_lived()) note_life(call, run, statement, life);
+  }
+  if (!run.launch.is_elastic()) return;
+  call.turnouts[showing.run].add(statement);
+  if (!closes) return;
+  const auto still_stated = std::views::keys(showing.lives);
+  call.source(statement.source).workers.assign(still_stated.begin(), still_stated.end());
+  call.source(statement.source).unstated.clear();
+  run.coordinated |= statement.coordinated;
+  if (const auto& untracked = statement.untracked) run.untracked = untracked->with(run.untracked.value_or(*untracked));
+}
+
+void note_death(RollCall& call, SourceId id, Nanos time) {
+  Run* run = call.showings.contains(id) ? &call.runs()[call.showings.at(id).run] : call.among_replaced(id);
+  if (run != nullptr) note_death(run->sources.at(id), time);
+}
+
+// A source has ended if its process has since run another program.
+void note_execs(RollCall& call) {
+  const auto process_of = [](const wire::Whereabouts& each) { return std::tuple(each.machine, each.pid, each.born); };
+  std::multimap<decltype(process_of({})), Source*> silent;
+  for (std::vector<Run>* all : {&call.runs(), &call.result.table.replaced}) {
+    for (Run& run : *all) {
+      for (auto& [id, known] : run.sources) {
+        const bool closed = call.showings.contains(id) && call.showings.at(id).closed;
+        if (!closed && known.whereabouts.machine != 0 && known.died_by == 0)
+          silent.emplace(process_of(known.whereabouts), &known);
+      }
+    }
+  }
+  for (const Statement& statement : call.fenced.statements) {
+    for (auto [each, end] = silent.equal_range(process_of(statement.whereabouts)); each != end; ++each) {
+      Source& known = *each->second;
+      if (known.began < statement.began && known.whereabouts.image != statement.whereabouts.image)
+        note_death(known, statement.began);
+    }
+  }
+}
+
+// The workers whose last segment from this source holds an end, with that slice's start.
+std::map<WorkerId, Nanos> ends_of(const RollCall& call, SourceId id) {
+  std::map<WorkerId, std::pair<int, bool>> last;  // with whether the life goes on
+  for (const auto& [key, origin] : call.origins) {
+    if (origin.source != id) continue;
+    const Delivered& delivered = call.fenced.segments.at(key);
+    const int slice = std::bit_width(delivered.slices) - 1;
+    last[key.worker] = std::max(last[key.worker], {slice, delivered.ends == 0});
+  }
+  std::map<WorkerId, Nanos> ends;
+  for (const auto& [worker, each] : last) {
+    if (!each.second) ends[worker] = call.start + each.first * kSliceLength;
+  }
+  return ends;
+}
+
+}  // namespace
+
+// Spells out the times that the table leaves as 0.
+void begin(RollCall& call) {
+  const Nanos last_close = window_start(call.fenced.previous + 1);
+  for (std::size_t i = 0; i < call.runs().size(); ++i) {
+    for (auto& [id, known] : call.runs()[i].sources) {
+      call.showings[id].run = i;
+      call.showings[id].closed_the_last = known.heard_until == 0 && last_close == call.start;
+      if (known.heard_until == 0) known.heard_until = last_close;
+      call.showings[id].known_until = known.heard_until;
+    }
+    for (auto& [worker, life] : call.runs()[i].lives) {
+      if (life.until == 0) life.until = last_close;
+    }
+    call.runs()[i].broken_at = 0;
+    call.runs()[i].coordinated = false;
+  }
+}
+
+void hear_statements(RollCall& call) {
+  std::vector<const Statement*> statements;
+  statements.reserve(call.fenced.statements.size());
+  for (const Statement& statement : call.fenced.statements) {
+    if (statement.kind == Statement::Kind::stop) continue;
+    statements.push_back(&statement);
+    WindowId& from = call.lacking_from.try_emplace(statement.source, call.fenced.window).first->second;
+    from = std::min(from, statement.unacknowledged_from);
+  }
+  // A source's hellos come before what closes its window.
+  std::ranges::sort(statements, {}, [](const Statement* each) {
+    return std::tuple(each->began, each->source, each->kind, !each->provisional, each->deadline);
+  });
+  for (const Statement* statement : statements) {
+    if (const auto gone = call.before.departed.find(statement->source); gone != call.before.departed.end()) {
+      WindowId& deadline = call.result.table.departed.at(statement->source);
+      deadline = std::max(deadline, statement->deadline);
+    } else {
+      hear(call, *statement);
+    }
+  }
+  for (const Statement* statement : statements) {
+    for (const auto& [id, time] : statement->deaths) note_death(call, id, time);
+  }
+  note_execs(call);
+}
+
+// A stop may be filed under earlier windows too, and counts in those that the source did not live to close. It does
+// not put the source among the departed, so one that speaks again is admitted again.
+void hear_stops(RollCall& call) {
+  for (const Statement& stop : first_stops(call.fenced.statements)) {
+    if (stop.stopped_at < call.end) note_death(call, stop.source, stop.stopped_at);
+    if (!call.showings.contains(stop.source)) continue;
+    Showing& showing = call.showings.at(stop.source);
+    Run& run = call.runs()[showing.run];
+    if (run.launch != stop.launch || showing.departs || (showing.closed && stop.stopped_at >= call.end)) continue;
+    showing.stopped = showing.spoke = true;
+    showing.closed = false;
+    showing.departs = stop.stopped_at < call.end;
+    terminate_lives(run, stop, call.start, ends_of(call, stop.source));
+    if (run.launch.is_elastic()) add_to_turnout(run, stop, showing.departs, call.turnouts[showing.run]);
+  }
+}
+
+void hear_coordinators(RollCall& call) {
+  static const Run kNew;
+  for (std::size_t i = 0; i < call.runs().size(); ++i) {
+    if (!call.runs()[i].launch.is_elastic()) continue;
+    cluster::Turnout& turnout = call.turnouts[i];
+    const auto polled = std::ranges::find(call.fenced.polled, call.runs()[i].launch, &cluster::Turnout::launch);
+    if (polled != call.fenced.polled.end()) turnout.hindsight = polled->hindsight;
+    call.vouchings.try_emplace(i, i < call.before.runs.size() ? call.before.runs[i] : kNew, turnout,
+                               call.fenced.window);
+  }
+}
+
+}  // namespace holdup::assembler::roll_call
