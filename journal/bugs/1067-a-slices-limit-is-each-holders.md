@@ -10,3 +10,4 @@
 A new case kills one holder first. The same two must then acknowledge everything, and the limit is demanded exactly.
 
 A second reader (a model) agreed on the cause, and found the case of three holders weaker than before: any excess is now excused, even if nothing is refused. The ceiling is one and a half times the limit, which this load cannot reach.
+The test now also demands that each holder keeps within the limit, and the manual says that the limit is each holder's.

@@ -17,6 +17,8 @@ using wire::PutStatus;
 constexpr Nanos kHeardFor = 2 * kSecond;
 // Ahead of a job's next report. It is well past the grace, and the windows that are analysed at once.
 constexpr WindowId kDistantWindows = 15;
+// With more windows sealed than are analysed at once, a job's reports need none of its open ones for now.
+constexpr WindowId kStalledWindows = 8;
 // Of one window. A source for each of the most workers needs half of this, and a fence's reply has room for it.
 constexpr std::size_t kMaxStatementBytes = 8 * kMiB;
 constexpr std::size_t kStatementMargin = 256 * kKiB;
@@ -144,7 +146,8 @@ std::optional<std::uint64_t> Admission::room_after(OpenStream& stream, WindowId 
   const cluster::JobRecord& record = *stream.record;
   const cluster::Job* job = context_.ledger().job(stream.name);
   const bool all_published = job != nullptr && job->manifests.upper_bound(job->head) == job->manifests.end();
-  const bool is_distant = job != nullptr && window > job->first_unpublished() + kDistantWindows;
+  const bool is_distant = job != nullptr && (window > job->first_unpublished() + kDistantWindows ||
+                                             record.next > job->first_unpublished() + kStalledWindows);
   const Claim claim = all_published && window == record.next ? Claim::urgent
                       : is_distant                           ? Claim::distant
                                                              : Claim::usual;

@@ -1,6 +1,7 @@
 """What one job may take of a cluster that it shares."""
 
 import json
+import re
 import subprocess
 from pathlib import Path
 
@@ -32,6 +33,9 @@ def test_a_slice_past_the_limit_is_refused_before_it_is_acknowledged(tmp_path: P
         assert acknowledged + refused == 72_000_000
         report = cluster.wait_for_report("flood")
         assert acknowledged <= report["events"] and len(report["missing"]) == 72 - report["events"] // 1_000_000
+        for peer in cluster.peers[:holders]:
+            stored = re.findall(rb"^holdup_events_stored_total (\d+)$", peer.get("/metrics").body, re.MULTILINE)
+            assert int(stored[0]) <= 2**26
     if holders == 3 and acknowledged > 2**26:
         pytest.xfail("each holder counts for itself, and different pairs of them acknowledged the segments")
     assert acknowledged <= 2**26

@@ -43,9 +43,7 @@ else()
   open_sim_bug(922_restore "lacks a report that a backup had" --fleet --chores 920000821 1)
   open_sim_bug(943_late "ms after its seal" --fleet --overload 951000040 1)
   open_sim_bug(943_slow_recovery "waited in vain for a complete report" --fleet --overload 951000014 1)
-  # In stores that only just fit both jobs, the stalled one takes its neighbour's room.
-  open_sim_bug(944_stalled "a stalled neighbour made" --stalled 1 12)
-  set_tests_properties(sim_open_944_stalled PROPERTIES FAIL_REGULAR_EXPRESSION "promise [1-4];crashed")
+  add_test(NAME sim_stalled COMMAND simulate --stalled 1 12)
   add_test(NAME sim_give_up_as_an_outage_ends COMMAND simulate 57030686 1)
   # Each of these once lost copies.
   foreach(seed 41009408 41013092 41016108 73001955)
