@@ -1,4 +1,4 @@
-# 1100 to 1103: an outage that aged a source, and doubts that never ended
+# 1100 to 1104: an outage that aged a source, and doubts that never ended
 
 The tester is a model.
 
@@ -14,3 +14,6 @@ The tester is a model.
 **What failed.** The first guess at 1102 was that the older coordinator had crashed. Ending that doubt did not mend the seed, and the oracle found a false `complete` in it, so it was undone.
 
 **What was not done.** Doubts were not all given an end. A vouch that is made after `coordinate` plainly means a new process, and to stop listing it would be a false `complete`.
+
+**1104 is open.** In `simulate --elastic 1400200392`, two coordinators of one launch run at once and give one block to different processes. One dismisses its own, which was never heard, and the seal takes that for the other's dismissal.
+A dismissed process answers no later vouch, so the block is listed for as long as it runs. The statements are those of a process that runs on after its dismissal beside an unheard successor, where the listing is needed, so nothing was changed. `sim_open_1104_two_coordinators` is the expected failure.

@@ -43,6 +43,7 @@ else()
   open_sim_bug(922_restore "lacks a report that a backup had" --fleet --chores 920000821 1)
   open_sim_bug(943_late "ms after its seal" --fleet --overload 951000040 1)
   open_sim_bug(943_slow_recovery "waited in vain for a complete report" --fleet --overload 951000014 1)
+  open_sim_bug(1104_two_coordinators "waited in vain for a complete report" --elastic 1400200392 1)
   add_test(NAME sim_stalled COMMAND simulate --stalled 1 12)
   add_test(NAME sim_give_up_as_an_outage_ends COMMAND simulate 57030686 1)
   # Each of these once lost copies.
