@@ -20,4 +20,4 @@
 - With several peers failing at once, 3 of 335 runs shed with no overload (seeds 114, 117 and 164). Those runs cut links too, and are still left out of the check.
 - 3 of the 36 late seeds were still late, such as `--fleet --overload 941000130`. There only one peer is busy with the job, which is no pressure.
 - A job's weight is known only at a seal, which is 6 s of the 11.
-- Of 200 fresh overloaded seeds after the fixes, two failed, both of `--fleet --overload`. In 951000040 a report came 20 s after its seal, which was not traced. In 951000014 one source's calls still timed out 40 s after the overload. Probably the simulated link was still carrying one large request at its old speed, which is why `Overload::end` had been changed.
+- Of 200 fresh overloaded seeds after the fixes, two failed, both of `--fleet --overload`. In 951000040 a report came 20 s after its seal. A later trace showed that its questions waited for one peer, and that no job shed, probably for the same reason as above. Counting one busy peer as pressure was not tried, as one slow peer could then make jobs shed. In 951000014 one source's calls still timed out 40 s after the overload. Probably the simulated link was still carrying one large request at its old speed, which is why `Overload::end` had been changed.
