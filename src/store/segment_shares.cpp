@@ -84,8 +84,8 @@ std::uint64_t Shares::room_for(StreamId stream, std::uint64_t usable_bytes, Clai
   const Share share = share_of(stream);
   if (claim == Claim::distant && share.own_bytes > log_bytes_) {
     // Streams that have just begun have no history yet, and what their reports need is still growing.
-    const std::uint64_t of_others = history_bytes_ - (history_of_.contains(stream) ? history_of_.at(stream) : 0) +
-                                    needed_bytes_ - share.kept_bytes;
+    const std::uint64_t of_others =
+        history_bytes_ - (history_of_.contains(stream) ? history_of_.at(stream) : 0) + needed_bytes_ - share.kept_bytes;
     usable_bytes -= std::min(2 * of_others, usable_bytes / 2);
   }
   const std::uint64_t for_small = kLogsForSmallStreams * log_bytes_;
