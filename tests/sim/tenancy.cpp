@@ -127,7 +127,8 @@ bool Tenancy::is_plainly_meant(const Tenant& tenant, const History::Vouch& vouch
     if (std::min(tenant.opened, there->opened) >= vouch.began) continue;
     const bool had_ended =
         (other.released && other.until <= vouch.began) || !was_told(other, vouch.began, window_at(vouch.began));
-    const bool may_be_orphan = other.coordinator != vouch.coordinator &&
+    const bool was_closed = other.released && was_told(other, other.until, window_at(vouch.began));
+    const bool may_be_orphan = other.coordinator != vouch.coordinator && !was_closed &&
                                !was_told(other, vouch.began, window_at(vouch.began)) &&
                                window_start(window) < vouch.began + kLingersAfterItsCoordinator + kClocksAgreeWithin;
     if (may_be_orphan) return false;
