@@ -1,0 +1,29 @@
+# A last reading of changed checks
+
+A model that wrote none of these changes read every changed or removed line of `tests` and `bench` since 2611764b, apart from its own. It also read two judgements about verdicts, and four rules that a tester's checker had dropped.
+
+## Tests
+
+| test | finding |
+|---|---|
+| `Tenancy::is_plainly_meant` | **Looser, and mended.** The new excuse of 60 s for a crashed coordinator also covered one that had closed, for which the product takes 20 s. |
+| `OpenBug.BatchesThatGrowByMoreRunsAreASlowStage` | Its successor has a second stage. The old job of one stage passes too, and is now `Batches.NorAreTheyInAJobOfOneStage`. |
+| `ASuccessorDoesNotHide*`, and the oracle's `Releases` and `was_lost_since` | They accept more listings, each of which the fixes of missing workers need, and fewer expiries. None accepts a `complete` report that it refused before. |
+| `Undecodable.WindowIsNotSealedAgain*` | It poisons the new fallback too. The old case is a test of its own, which demands a report. |
+| The others | They are the same or stricter. Most are expected failures that became tests. |
+
+## Two judgements
+
+- **968 is a false alarm of the check for contradictions.** The backlog that it flags is 3, 4, 120, 121, 156, 158 and 185, and then 4. In the job's earlier bursts of input it was 68 to 343, and under the fault it reaches 1,545. So `none` is right.
+- **`spark-succeeds-after-a-retried-task` is still a miss.** Its truth is unfair in calling the two windows healthy, as throughput is 71 and 77% and waits for a core have risen from about 50 ms a second. But the two slots waited alike, for 218 and 219 ms and then for 135 and 122, and the lead names only one. A fair truth would not accept that either.
+
+## A tester's rules
+
+The runs that fired these rules were not repeated after the rules were changed.
+
+| rule | verdict |
+|---|---|
+| Healthy within 60 s of a wipe, under load | No promise sets that time, and repair yields to late reports, as these were. But the rule now cannot see a repair that starves under a load that the cluster carries, and the load is lighter too. A run also ends its faults at the first such wait. |
+| A shed count is exact | The worker was listed, so no promise is broken. The count lacks what a second process of the same worker shed, which the manual now says. The excuse covers any shortfall in a window with two processes, which is wider than its reason. |
+| An early answer lists each lacking worker | A vouched process that is unheard is listed by its block's first number, as documented. The excuse is exact. |
+| An early answer that lacks somebody is no all-clear | The process was unheard, in an elastic job with no coordinator, and the report had it. That is the documented case of "every known process", but `why` then exits with 0, and the manual had said "lacks somebody" where the product can know only of known workers. It now says so. The excuse is too wide: it also covers a vouched process, and one that registered in the last seconds. The simulation checks registered ones. |
