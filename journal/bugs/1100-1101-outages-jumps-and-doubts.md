@@ -1,19 +1,30 @@
-# 1100 to 1104: an outage that aged a source, and doubts that never ended
+# 1100 to 1108: an outage that aged a source, and doubts that never ended
 
 The tester is a model.
 
 | bug | found by | how it showed | cause | fix | test |
 |---|---|---|---|---|---|
 | 1100 | a tester | A process exited 78 s into an outage of 85 s, and was absent from 17 `complete` reports. | Peers plan the outage's windows when they return, so that sources can deliver their backlogs. Those windows counted towards the expiry of a source that was gone by then. | A window that was planned after its close counts only for the first ten windows of silence, which is enough to replace a source. | `Elastic.AProcessThatExitsLateInALongOutage*` |
-| 1101 | a tester | After one jump of a clock, a healthy coordinated job was partial for good. | The library moved its vouches' times, by which peers know them. Each then looked like a new coordinator's, and was in doubt. | Once the cluster has been reached, vouches move only backwards, and only if they are later than the last acknowledged window. | `Stating.AJumpLeavesTheTimeOfAVouch*` |
-| 1102 | `simulate --overload 1400300064` | A running worker was `replaced` for good. | Its coordinator died unheard, so the process was matched with a vouch for other numbers, which an older coordinator had released. The third coordinator's vouch was then in lasting doubt. | If the process opened after the earlier coordinator closed, other numbers prove nothing, and the doubt lasts 20 s. | `Coordinated.ThatDoubtEndsIfTheProcess*` |
+| 1101 | a tester | After one jump of a clock, a healthy coordinated job was partial for good. | The library moved its vouches' times, by which peers know them. Each then looked like a new coordinator's, and was in doubt. | Peers recognise a moved vouch by its block, its serial number and its time since `coordinate`. They match it afresh, with no doubt. | `Attend.AVouchThatAClocksJump*`, `Stating.AJumpMovesEveryVouch*` |
 | 1103 | `simulate --elastic 1400200026` and `1400200227` | A block's first number was "listed for no cause". | The oracle was wrong. A vouch's process was given up, and the manual says that its block is then listed. The oracle let a second process, which had passed through the block, answer instead. | It no longer does so if the first process was given up after the second had left. | those seeds |
+| 1106 | a tester | After the date stepped back, a process that was dismissed as stopped was accused. | The dismissal was dated in an acknowledged window, and so was never stated. | Vouches and dismissals are dated no earlier than the first window that is not acknowledged. | `Stating.ADismissalIsStatedThough*` |
+| 1107 | a tester | After a restore, a process that had joined since the backup was never under `missed`. | Its events had all been acknowledged, so it said that it lacked nothing. | A running worker of a source that the table does not know was missed from its first window, if its source tells of no loss. | `Attend.AndOneOfASourceThatARestoreHasLost` |
+| 1108 | a tester | A coordinator got SIGTERM while its successor stalled. A later cut of their process gave `complete` reports. | A stop releases every vouch that its window does not state, whoever made it, and a dismissal was final. | A released vouch stands again once a later window states it so. | `Attend.AVouchThatAnothersStopReleased*` |
 
 **Cost.** A process that dies early in an outage is listed through the outage, and for 50 windows more.
 
-**What failed.** The first guess at 1102 was that the older coordinator had crashed. Ending that doubt did not mend the seed, and the oracle found a false `complete` in it, so it was undone.
+**What failed.** The first fix of 1101 moved no vouch forwards. A tester showed a false `complete`: a coordinator woke from a pause and reused a block, with stale times, so the earlier user answered.
+The second moved only those that were not acknowledged. After a pause of 4 s the stale watermark was still accepted, and the same happened.
 
 **What was not done.** Doubts were not all given an end. A vouch that is made after `coordinate` plainly means a new process, and to stop listing it would be a false `complete`.
 
 **1104 is open.** In `simulate --elastic 1400200392`, two coordinators of one launch run at once and give one block to different processes. One dismisses its own, which was never heard, and the seal takes that for the other's dismissal.
 A dismissed process answers no later vouch, so the block is listed for as long as it runs. The statements are those of a process that runs on after its dismissal beside an unheard successor, where the listing is needed, so nothing was changed. `sim_open_1104_two_coordinators` is the expected failure.
+
+**1102 is open.** In `simulate --overload 1400300064`, a coordinator dies unheard, so its process is matched with an older coordinator's vouch for other numbers. The next coordinator's vouch is then in doubt while the process runs.
+Ending that doubt after 20 s mended the seed, but a tester showed a false `complete` with the same statements, so it was undone. `sim_open_1102_unheard_coordinator` is the expected failure.
+
+**1105 is open.** If all processes fall silent together after their coordinator has closed, they expire at once, as the job seems to have ended. If only some return, the others are not listed.
+Listing them would give 60 more reports to every job whose processes are killed as it ends, so no fix was built. `Coordinated.OrOneThatFellSilentWithAllTheOthers` is the expected failure.
+
+**What is left of 1101.** A vouch that was made before `coordinate` is not recognised, so a jump forward puts it in doubt for 60 s.

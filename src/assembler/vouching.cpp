@@ -42,16 +42,23 @@ bool was_earlier_user(const Vouched& vouched, const wire::Vouch* dismissed, Nano
 
 bool is_released(const Vouched* vouched) { return vouched->vouch.released; }
 
+// Whether they are one vouch, before and after its coordinator's clock jumped.
+bool has_only_moved(const wire::Vouch& before, const wire::Vouch& after) {
+  const auto timeless = [](const wire::Vouch& vouch) {
+    return std::tuple(vouch.first, vouch.count, vouch.serial, vouch.began - vouch.coordinated_from);
+  };
+  return before.coordinated_from != 0 && after.coordinated_from != 0 && timeless(before) == timeless(after);
+}
+
 // Rule 6, for a process that has the `earlier` vouches. It is 0 if there is no doubt.
 Nanos end_of_doubt(const std::vector<const Vouched*>& earlier, const wire::Vouch& vouch) {
+  if (!earlier.empty() && has_only_moved(earlier.back()->vouch, vouch)) return earlier.back()->doubted_until;
   Nanos end = 0;
   for (const Vouched* each : earlier) {
     const bool is_same_block = each->vouch.first == vouch.first && each->vouch.count == vouch.count;
     const bool had_ended = std::max(end_of(*each), each->vouch.began + wire::kClockError) <= vouch.began;
     const bool was_unknown = each->vouch.began < vouch.coordinated_from || (vouch.coordinated_from != 0 && had_ended);
-    // A process that opened after its release may have had other numbers from a coordinator that was never heard.
-    const bool opened_after = each->vouch.is_dismissed() && each->opened >= each->vouch.until;
-    if ((!is_same_block && !opened_after) || was_unknown) return kStillStands;
+    if (!is_same_block || was_unknown) return kStillStands;
     end = std::max(end, each->doubted_until);
   }
   if (earlier.empty() || end_of(*earlier.back()) > vouch.began) return end;
@@ -95,6 +102,8 @@ void Vouching::learn(const cluster::Run& run, const cluster::Turnout& turnout) {
   for (const wire::Vouch& vouch : turnout.vouches) {
     const Vouched fresh{.vouch = vouch, .written_off = vouch.is_dismissed() && listed_until(vouch) < start_};
     Vouched& each = known.try_emplace(identity(vouch), fresh, true).first->second.first;
+    // A coordinator's stop also releases the vouches of another that was silent just then.
+    if (each.vouch.released && each.vouch.until < start_ && !vouch.is_dismissed()) each.vouch = vouch;
     if (!each.vouch.is_dismissed() && each.written_off)
       each.written_off = fresh.written_off;  // its coordinator is back
     if (vouch.is_dismissed()) each.vouch = vouch;

@@ -263,6 +263,40 @@ TEST_F(Attend, AndOneOfANewSourceWhoseTwoHellosShareAWindow) {
   EXPECT_THAT(at(4).spec.missed, ElementsAre(0, 1));
 }
 
+TEST_F(Attend, AndOneOfASourceThatARestoreHasLost) {
+  add({}, {{7}});
+  lose(add({}, {{0, 12}}), 1, 4);
+  wire::Statement hello = sources.back().state(Kind::hello, 4, 41, 4);  // all was acknowledged before the restore
+  hello.lives.back().earlier_windows = 0;
+  file(4, hello);
+  EXPECT_THAT(at(4).spec.missed, ElementsAre(0));
+  EXPECT_EQ(at(4).spec.missed_from, kFirstWindow + 1);
+}
+
+TEST_F(Attend, AVouchThatAClocksJumpHasMovedIsNotInDoubt) {
+  add({}, {{0}});
+  add({}, {{20, 5}});
+  for (int window = 0; window <= 9; ++window) {
+    const int step = window < 5 ? 0 : 40;
+    tampers[window] = [step](FencedWindow& fenced) {
+      fenced.statements.front().vouches = {
+          {.first = 20, .count = 10, .began = time_at(4 + step), .serial = 1, .coordinated_from = time_at(1 + step)}};
+    };
+  }
+  EXPECT_TRUE(is_complete(9));
+}
+
+TEST_F(Attend, AVouchThatAnothersStopReleasedStandsOnceItIsStatedAgain) {
+  add({}, {{0}});
+  lose(add({}, {{20}}), 6, 20);
+  stop(add({}, {{1}}, kForEver, 25), 25, {}, true);
+  for (const int window : {0, 1, 4, 5, 6, 7, 8}) {
+    tampers[window] = [](FencedWindow& fenced) { fenced.statements.front().vouches = {{20, 10, time_at(0)}}; };
+  }
+  EXPECT_THAT(at(8).spec.silent, ElementsAre(20));
+  EXPECT_THAT(at(8).spec.terminated, IsEmpty());
+}
+
 TEST_F(Attend, ABareAttendanceListsEveryoneAndTheJobGoesOnInItsGeneration) {
   add(kPair, {{0}});
   add(kPair, {{1, 0, 25}}, 25);

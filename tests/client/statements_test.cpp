@@ -357,7 +357,7 @@ TEST_F(Stating, NoWatermarkVouchesForTheTrueTimeOfWhatAJumpHasDropped) {
   EXPECT_LE(cluster.statements(kHello).back().unacknowledged_from, window_of(truly));
 }
 
-TEST_F(Stating, AJumpLeavesTheTimeOfAVouchThatPeersKnow) {
+TEST_F(Stating, AJumpMovesEveryVouchForwardAndNoneThatPeersKnowBack) {
   const auto stated_times = [this] {
     Statement statement;
     courier->vouches().state(statement);
@@ -372,7 +372,17 @@ TEST_F(Stating, AJumpLeavesTheTimeOfAVouchThatPeersKnow) {
   courier->restamp(-600, {});
   EXPECT_EQ(stated_times(), std::pair(known, now()));
   courier->restamp(50, {});
-  EXPECT_EQ(stated_times(), std::pair(known, now()));
+  EXPECT_EQ(stated_times(), std::pair(known + 5 * kSecond, now() + 5 * kSecond));
+}
+
+TEST_F(Stating, ADismissalIsStatedThoughTheClockHasJumpedBack) {
+  open(0);
+  courier->vouches().vouch(10, 10, now());
+  keep_up(55);
+  courier->vouches().dismiss(10, wire::Dismissal::stopped, now() - 3 * kSecond);
+  Statement statement{.window = window_at(now())};
+  courier->vouches().state(statement);
+  EXPECT_THAT(statement.vouches, SizeIs(1));
 }
 
 TEST_F(Stating, AJumpBackMakesNoSecondWatermarkForAWindow) {

@@ -276,6 +276,19 @@ TEST_F(Coordinated, SoIsOneThatIsKilledInAnOutage) {
   EXPECT_TRUE(report(25).complete);
 }
 
+TEST_F(Coordinated, OrOneThatFellSilentWithAllTheOthers) {
+  driver.vouch(20, 10);
+  Source& other = launch(run, {20});
+  at(2.5);
+  driver.finish();
+  at(4.5);
+  cut_off(executor);
+  cut_off(other);
+  at(13.5);
+  reconnect(other);
+  EXPECT_OPEN_BUG(1105, report(20).lists(10), testing::IsTrue());
+}
+
 TEST_F(Coordinated, TheStatusThenAwaitsNobody) {
   at(2.5);
   driver.finish();
@@ -518,19 +531,19 @@ TEST_F(Coordinated, SoDoesOneThatHadOtherNumbersAndTheNextCoordinatorInheritsThe
   EXPECT_THAT(amiss_through(83), testing::EndsWith("-79: 11 replaced; 80-83: 11 silent"));
 }
 
-TEST_F(Coordinated, ThatDoubtEndsIfTheProcessOpenedAfterItsCoordinatorHadClosed) {
+TEST_F(Coordinated, ThatDoubtLastsThoughTheProcessOpenedAfterItsCoordinatorHadClosed) {
   at(0.5);
   driver.vouch(20, 10);
   at(1.5);
   driver.finish();
   at(2.5);
-  launch(run, {21});  // for a coordinator that is never heard
+  launch(run, {21});
   at(3.5);
   Source& successor = launch(run, {0});
   successor.vouch(21, 4);
   successor.coordinate();
-  EXPECT_TRUE(report(20).lists(21));
-  EXPECT_TRUE(report(25).complete);
+  cut_off(launch(run, {22}));
+  EXPECT_TRUE(report(25).lists(21));
 }
 
 TEST_F(Coordinated, OneThatItsLastCoordinatorReleasedDoesSoForTwentySeconds) {

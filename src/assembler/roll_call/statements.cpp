@@ -51,7 +51,9 @@ void note_workers(RollCall& call, const Statement& statement) {
     // An earlier hello may have told of the lost windows before the source knew of this worker.
     const Nanos known_until = call.showings.at(statement.source).known_until;
     const bool lived_since = known_until != kNever && (life.state == LifeState::running || life.until > known_until);
-    if (lived_since && life.first_window() > 0) from = std::min(from, life.first_window());
+    // A new source that says it lacks nothing had been known to a ledger that a restore has since undone.
+    const bool was_forgotten = known_until == kNever && life.state == LifeState::running && from >= call.fenced.window;
+    if ((lived_since || was_forgotten) && life.first_window() > 0) from = std::min(from, life.first_window());
     // Any statement but a goodbye may be followed by another life that is lost too.
     const bool was_over =
         statement.kind == Statement::Kind::goodbye && life.was_lived() && life.until < window_start(from);

@@ -127,8 +127,7 @@ bool Courier::restamp(SliceId slices, std::vector<Blob> more) {
       for (const Parcel& parcel : lot.parcels) source.recount(parcel.header);
     }
   }
-  // Peers know a vouch by its time, and may have heard any that is not in the future.
-  if (unsent || slices < 0) vouches().move_by(slices * kSliceLength);
+  vouches().move_by(slices * kSliceLength);
   registrar_.disregard_replies();
   return unsent;
 }

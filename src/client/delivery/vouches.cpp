@@ -12,6 +12,7 @@ void Vouches::coordinate(Nanos from) {
 }
 
 void Vouches::vouch(WorkerId first, std::uint32_t count, Nanos at) {
+  at = std::max(at, acknowledged_until_);  // the clock may have jumped back
   standing_[first] = {.first = first, .count = count, .began = at, .serial = ++made_};
   if (coordinating_ && sure_from_ < at) standing_[first].coordinated_from = sure_from_;
 }
@@ -21,7 +22,7 @@ void Vouches::dismiss(WorkerId first, wire::Dismissal dismissal, Nanos at) {
   if (!found) return;
   wire::Vouch& vouch = dismissed_.emplace_back(found.mapped());
   vouch.dismissal = dismissal;
-  vouch.until = std::max(at, vouch.began);
+  vouch.until = std::max({at, vouch.began, acknowledged_until_});
   if (dismissed_.size() <= kMaxWorkers) return;
   const wire::Untracked oldest{dismissed_.front().first, dismissed_.front().began, dismissed_.front().until};
   if (oldest.until >= acknowledged_until_) untracked_ = oldest.with(untracked_.value_or(oldest));
@@ -53,10 +54,11 @@ void Vouches::note_acknowledged(WindowId window) {
   }
 }
 
-// The times of acknowledged windows stay, as peers have them.
+// After a pause, even an acknowledged vouch may have a time that is too early, so all that stand move forward, and
+// peers match them afresh. Nothing moves back into a window that is acknowledged.
 void Vouches::move_by(Nanos step) {
   const auto move = [this, step](Nanos& time) {
-    if (time != 0 && time >= acknowledged_until_) time = std::max(time + step, acknowledged_until_);
+    if (time != 0) time = std::max(time + step, std::min(time, acknowledged_until_));
   };
   move(sure_from_);
   if (untracked_) {
@@ -64,6 +66,7 @@ void Vouches::move_by(Nanos step) {
     move(untracked_->until);
   }
   const auto shift = [&](wire::Vouch& vouch) {
+    if (vouch.is_dismissed() && vouch.until < acknowledged_until_) return;
     for (Nanos* time : {&vouch.began, &vouch.until, &vouch.coordinated_from}) move(*time);
   };
   for (auto& [first, vouch] : standing_) shift(vouch);
