@@ -1,4 +1,4 @@
-# 1100 to 1108: an outage that aged a source, and doubts that never ended
+# 1100 to 1110: an outage that aged a source, and doubts that never ended
 
 The tester is a model.
 
@@ -28,3 +28,8 @@ Ending that doubt after 20 s mended the seed, but a tester showed a false `compl
 Listing them would give 60 more reports to every job whose processes are killed as it ends, so no fix was built. `Coordinated.OrOneThatFellSilentWithAllTheOthers` is the expected failure.
 
 **What is left of 1101.** A vouch that was made before `coordinate` is not recognised, so a jump forward puts it in doubt for 60 s.
+
+**1109 is open.** A tester found that the fix of 1100 leaves out vouches. A silent coordinator's vouch ends 60 s after it was last stated, outage or not, so an unheard process can be unlisted soon after the coordinator's death.
+Moving that time through the outage would also change which process the vouch is matched with, so it needs a count of its own, which was not built. `Coordinated.NorDoesALongOutageInWhichItDies` is the expected failure.
+
+**1110 is open.** In `simulate --elastic 7032`, a block is listed as `replaced` while coordinators restart several times a second, and the oracle sees no cause. It failed before these fixes too, and was not traced. `sim_open_1110_needless_doubt` is the expected failure.

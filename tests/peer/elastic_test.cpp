@@ -332,6 +332,19 @@ TEST_F(Coordinated, ASuccessorDoesNotHideWhatTheLastCoordinatorVouchedFor) {
   EXPECT_LT(sealed_after(70), 0.5);
 }
 
+TEST_F(Coordinated, NorDoesALongOutageInWhichItDies) {
+  at(0.5);
+  driver.vouch(20);
+  cut_off(launch(run, {20}));
+  at(8.5);
+  kill_peers();
+  at(73.5);
+  kill(driver);
+  at(75.5);
+  start_peers();
+  EXPECT_OPEN_BUG(1109, report(80).lists(20), testing::IsTrue());
+}
+
 TEST_F(Coordinated, NorDoesANewRun) {
   at(0.5);
   driver.vouch(20);

@@ -45,6 +45,7 @@ else()
   open_sim_bug(943_slow_recovery "waited in vain for a complete report" --fleet --overload 951000014 1)
   open_sim_bug(1102_unheard_coordinator "waited in vain for a complete report" --overload 1400300064 1)
   open_sim_bug(1104_two_coordinators "waited in vain for a complete report" --elastic 1400200392 1)
+  open_sim_bug(1110_needless_doubt "listed as replaced for no cause" --elastic 7032 1)
   add_test(NAME sim_stalled COMMAND simulate --stalled 1 12)
   add_test(NAME sim_give_up_as_an_outage_ends COMMAND simulate 57030686 1)
   # Each of these once lost copies.
