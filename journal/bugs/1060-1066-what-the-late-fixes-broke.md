@@ -22,6 +22,8 @@ By reading, a subtask that asks less than once a second still counts a lost requ
 
 Three tests of the ledger had failed since [a restore is marked](822-823-after-a-restore.md), as they compare all of its keys. They now demand the key `restored` too. A second reader (a model) found them as strict.
 
+[1066](1066-a-disk-that-failed-unused.md) was fixed later.
+
 ## Open
 
 No fix of these has been tried.
@@ -30,4 +32,3 @@ No fix of these has been tried.
 |---|---|---|
 | 1064 | A job wakes its `sigwait` thread with its own SIGTERM, crashes within 0.5 s, and reads as stopped. | `note_raise` takes the default action for fatal. That the signal is blocked proves nothing, as it is blocked in a handler too. |
 | 1065 | A PySpark query with a lambda got six names in six runs. No wrong verdict was shown. | `Plans.CODE` hashes the digits of the lambda's variable. |
-| 1066 | In an idle cluster, a read of a pin fails on a dead disk. The cluster says that it is Healthy, or plans the second copy onto the same disk. One more lost disk lost events in six runs of six. | Only errors of segments and reports mark a disk as failed. |

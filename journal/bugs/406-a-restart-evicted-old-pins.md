@@ -38,4 +38,4 @@ Copies that were made during an absence stayed where they were, and so moved the
 If the shelves without those changes need no copy, the changes are all undone. Otherwise, as after a lost disk or beside new pins, the plan is made as before.
 
 Before the fix, 109 of 6,000 random absences cost a pin. `ShelvesThatAreRepackedAfterAnAbsenceKeepTheirLastPins` now demands that none of 1,000 does.
-Both lists are in memory, so a lender that restarts during the absence packs anew. `/api/v1/pins` has one more field.
+Both lists were in memory until [1162](1160-1162-healthy-with-single-pins.md). `/api/v1/pins` has one more field.

@@ -17,6 +17,7 @@ Waiting for all peers after every recovery was rejected, as a power cut beside o
 **Cost.** After a restore, a peer that is gone must be given up. Peers' messages have three more fields, and the ledger has one more key.
 
 **What is left.** Disk images keep their inodes. If the members are restored from images that fit together, and every peer with later reports is late, nothing tells that from a power cut.
+The disks are then the same in both cases, so only waiting for every peer would help. `CopiesInTurn.AreAllAwaitedByALedgerFromDiskImages` is the expected failure.
 
 **Tests.** `CopiesInTurn.AreNotOvertakenWhileTheLastIsSlow` was the expected failure. `AreAllAwaitedByALedgerThatKnowsItWasRestored` is new, and `test_backups.py`, which now starts the later copies late, failed before the fix.
 

@@ -21,6 +21,8 @@ constexpr std::uint64_t kSpareDiskBytes = 64 * kMiB;
 
 std::string aside_name(const PinId& id) { return id.file_name() + kAsideSuffix; }
 std::string gone_name(const PinId& id) { return id.file_name() + ".gone"; }
+std::string borrowed_name(const PinId& id) { return id.file_name() + ".borrowed"; }
+std::string lent_name(const Pin& pin) { return pin.id.file_name() + ".lent-" + std::to_string(pin.bytes); }
 
 // It may just have been copied from a backup. One bad file must not keep the peer from starting.
 std::uint64_t synced_size(store::File& file) {
@@ -49,6 +51,7 @@ PinStore::PinStore(const std::filesystem::path& directory, std::uint64_t budget_
     if (const auto id = PinId::parse(name)) shelf_.put({*id, synced_size(*disk_->open(name))});
     const auto id = PinId::parse(name.substr(0, name.rfind('.')));
     if (id && name == gone_name(*id)) gone_[*id] = 0;
+    if (id) read_mark(*id, name);
     if (!id || name != aside_name(*id)) continue;
     if (shelf_.pins().contains(*id)) {  // the list is in order, and that copy was made to replace this
       disk_->remove(name);
@@ -57,6 +60,36 @@ PinStore::PinStore(const std::filesystem::path& directory, std::uint64_t budget_
     }
   }
   make_room(std::nullopt);
+}
+
+// The list is in order, so a pin is on the shelf before its marks are read.
+void PinStore::read_mark(const PinId& id, const std::string& name) {
+  const Pin lent{id, std::strtoull(name.c_str() + name.rfind('-') + 1, nullptr, 10)};
+  if (name != lent_name(lent) && name != borrowed_name(id)) return;
+  marks_.insert(name);
+  const auto held = shelf_.pins().find(id);
+  if (name == lent_name(lent) && held == shelf_.pins().end()) lent_[id] = lent.bytes;
+  if (name == borrowed_name(id) && held != shelf_.pins().end()) borrowed_.insert(*held);
+}
+
+void PinStore::write_marks() try {
+  std::set<std::string> wanted;
+  {
+    const std::scoped_lock lock(mutex_);
+    for (const auto& [id, bytes] : lent_) wanted.insert(lent_name({id, bytes}));
+    for (const auto& [id, bytes] : borrowed_) wanted.insert(borrowed_name(id));
+  }
+  for (const std::string& name : std::set(marks_)) {
+    if (wanted.erase(name) != 0) continue;
+    disk_->remove(name);
+    marks_.erase(name);
+  }
+  for (const std::string& name : wanted) {
+    disk_->open(name);
+    marks_.insert(name);
+  }
+} catch (const Error& error) {
+  spdlog::warn("cannot record which pins have lent their room: {}", error.what());
 }
 
 void PinStore::add(PinId id, const std::function<void(const traces::ByteSink&)>& write) {
@@ -85,11 +118,13 @@ void PinStore::add(PinId id, const std::function<void(const traces::ByteSink&)>&
     disk_->remove(kUnfinished);
     throw;
   }
-  const std::scoped_lock lock(mutex_);
+  std::unique_lock lock(mutex_);
   shelf_.put(pin);
   leaving_.erase(id);
   lent_.erase(id);
   if (aside_.erase(id) + leaving_aside_.erase(id) != 0) disk_->remove(aside_name(id));
+  lock.unlock();
+  write_marks();
 }
 
 void PinStore::make_room(const std::optional<Pin>& added) {
@@ -124,9 +159,11 @@ void PinStore::borrow(const Pin& pin) {
 }
 
 void PinStore::forget_lent() {
-  const std::scoped_lock lock(mutex_);
+  std::unique_lock lock(mutex_);
   lent_.clear();
   borrowed_.clear();
+  lock.unlock();
+  write_marks();
 }
 
 void PinStore::take_off_shelf(const PinId& id) {
@@ -146,6 +183,7 @@ void PinStore::erase(PinId id) {
   gone_[id] = 0;
   borrowed_.erase(id);
   lock.unlock();
+  write_marks();
   disk_->remove(sound ? id.file_name() : aside_name(id));
   if (forgotten) disk_->remove(gone_name(*forgotten));
   disk_->open(gone_name(id));

@@ -29,7 +29,7 @@ class PinReader {
 // be copied, until the peer has had it retired and calls `erase`. Its name is remembered for a while, so that no peer
 // pins it again.
 //
-// Thread-safe, but one thread at a time may `add`, `let_go`, `keep`, `erase` and `reexamine`.
+// Thread-safe, but one thread at a time may `add`, `let_go`, `keep`, `forget_lent`, `erase` and `reexamine`.
 class PinStore {
  public:
   struct Usage {
@@ -71,6 +71,9 @@ class PinStore {
   Usage usage() const;
 
  private:
+  // What is lent or borrowed outlasts a restart, as an empty file for each.
+  void read_mark(const PinId& id, const std::string& name);
+  void write_marks();
   void make_room(const std::optional<Pin>& added);
   void take_off_shelf(const PinId& id);  // under the mutex
   bool take_back(PinId id);
@@ -81,6 +84,7 @@ class PinStore {
   PinShelf shelf_;
   PinSizes aside_, leaving_, lent_, borrowed_, gone_;
   std::set<PinId> leaving_aside_;
+  std::set<std::string> marks_;  // on the disk; not under the mutex
   std::uint64_t damaged_ = 0;
 };
 

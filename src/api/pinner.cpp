@@ -55,6 +55,24 @@ bool has_shelf(const peer::PeerState& peer) { return peer.live && !peer.disk_fai
 
 bool may_keep(const peer::PeerState& peer) { return peer.live && peer.ready && !peer.draining; }
 
+std::size_t count_lacking_copies(const std::vector<PeerShelf>& peers, const cluster::Redundancy& redundancy) {
+  PinSizes all;
+  for (const PeerShelf& peer : peers) all.insert(peer.shelf.pins().begin(), peer.shelf.pins().end());
+  return std::ranges::count_if(all, [&](const auto& pin) { return !redundancy.enough(keepers_of(pin.first, peers)); });
+}
+
+// The peers that have that pin, or a narrower one within it.
+std::vector<std::string> keepers_of_part(const PinId& id, const std::vector<PeerShelf>& peers) {
+  std::vector<std::string> keepers;
+  for (const PeerShelf& peer : peers) {
+    const auto is_part = [&](const auto& held) { return id.windows().covers(held.first.windows()); };
+    const PinSizes& pins = peer.shelf.pins();
+    if (std::any_of(pins.lower_bound({id.job_hash, id.from}), pins.lower_bound({id.job_hash, id.to + 1}), is_part))
+      keepers.push_back(peer.peer);
+  }
+  return keepers;
+}
+
 }  // namespace
 
 bool is_keeper(const peer::Status& status, const std::string& job, WindowId onset, int teams) {
@@ -123,7 +141,7 @@ void Pinner::run(const std::stop_token& stop) {
         backend_.note_pins_doubled(lineup);
         backend_.note_pin_trouble("");
         list_at = Clock::now() + kListPeriod;
-      } else if (changed || !store_.leaving().empty() ||
+      } else if (changed || !store_.leaving().empty() || lacks_copies_for_certain_ ||
                  Clock::now() > list_at + kCopyAfterLoss) {  // before that, a keeper may just be writing its copy
         backend_.note_pins_doubled(0);
         backend_.note_pin_trouble(copy_failure_.empty() ? "knows of pins that lack a second copy"
@@ -253,9 +271,14 @@ void Pinner::write_pin(const std::string& job, WindowId onset, Plan planned, con
     write_bundle(backend_, job, planned.windows, planned.keep, sink);
   };
   spdlog::info("pinned job {:?} {}", job, pin(PinId::of(job, planned.windows), write, stop));
-  may_lack_copies_ |= std::ranges::any_of(shelves_, [own = store_.usage().budget_bytes](const PeerShelf& each) {
-    return each.shelf.budget_bytes() != own && each.shelf.budget_bytes() != 0;
-  });
+  may_lack_copies_ = true;
+}
+
+bool Pinner::keepers_write_alike() const {
+  std::set<std::uint64_t> quotas;
+  for (const PeerShelf& each : shelves_) quotas.insert(each.shelf.budget_bytes());
+  quotas.erase(0);
+  return quotas.size() <= 1;
 }
 
 bool Pinner::settle(Awaited& awaited, const peer::Status& status, const std::stop_token& stop) try {
@@ -339,11 +362,17 @@ bool Pinner::copy_missing(const peer::Status& status, Copying copying, const std
   const bool all_listed = failure.empty() && !stop.stop_requested();
   std::vector<PinCopy> plan = all_listed ? plan_pin_copies(shelves_, status.redundancy) : std::vector<PinCopy>();
   bool doubled = plan.empty();
+  // Until then a pin's other keeper may still be writing it.
+  const auto is_written = [&](const PinCopy& copy) {
+    return status.redundancy.enough(keepers_of_part(copy.pin.id, shelves_));
+  };
+  lacks_copies_for_certain_ = !plan.empty() && (!keepers_write_alike() || std::ranges::any_of(plan, is_written));
+  if (doubled && all_listed) past_quotas_ = count_lacking_copies(shelves_, status.redundancy);
   // The room on a full disk may come back too.
   const std::vector<std::string> absent = peer::addresses_of(
       status, [](const peer::PeerState& peer) { return !has_shelf(peer) || (peer.disk_full && !peer.draining); });
   if (absent.empty()) {
-    if (doubled && all_listed) store_.forget_lent();
+    if (doubled && all_listed && status.current) store_.forget_lent();
   } else {
     plan = plan_pin_copies(shelves_, status.redundancy, absent);
     // A drain ends with as many copies as the quotas have room for, but does not do without one for a full disk.
@@ -353,9 +382,9 @@ bool Pinner::copy_missing(const peer::Status& status, Copying copying, const std
   retire_leaving(all_listed, plan);
   const Clock::time_point deadline = Clock::now() + kCopyTurn;
   for (const PinCopy& copy : plan) {
-    // Its other keeper may still be writing it, and a third copy would evict a pin for nothing.
+    // A third copy would evict a pin for nothing.
     if (copying == Copying::all_but_the_latest && !copy.source.empty() &&
-        std::abs(report_age(copy.pin.id.to, status.time)) < kKeepersTake)
+        std::abs(report_age(copy.pin.id.to, status.time)) < kKeepersTake && !is_written(copy))
       continue;
     if (copying == Copying::nothing || copy.target != status.self || Clock::now() > deadline) continue;
     if (!make_way(copy, stop) || copy.source.empty()) continue;

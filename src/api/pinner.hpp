@@ -31,6 +31,8 @@ class Pinner {
 
   // Onsets that this peer should have pinned and could not. Thread-safe.
   std::uint64_t failures() const { return failures_; }
+  // The cluster's pins for whose other copies the quotas have no room, as last listed. Thread-safe.
+  std::uint64_t past_quotas() const { return past_quotas_; }
 
  private:
   struct Plan {
@@ -66,6 +68,8 @@ class Pinner {
   peer::Status with_quotas(peer::Status status) const;
   Windows of_one_engine(const std::string& job, Windows windows, WindowId onset);
   void write_pin(const std::string& job, WindowId onset, Plan planned, const std::stop_token& stop);
+  // Whether the quotas, as last listed, give all keepers' pins of an onset the same width.
+  bool keepers_write_alike() const;
   // Pins it, if that has fallen to this peer. Returns whether there is nothing more to do about it.
   bool settle(Awaited& awaited, const peer::Status& status, const std::stop_token& stop);
   void give_up(const std::string& job, WindowId onset, const std::exception& error);
@@ -91,11 +95,12 @@ class Pinner {
   Index& index_;
   PinStore& store_;
   const std::optional<wire::Credentials> credentials_;
-  std::atomic<std::uint64_t> failures_ = 0;
+  std::atomic<std::uint64_t> failures_ = 0, past_quotas_ = 0;
   std::vector<PeerShelf> shelves_;  // as last listed
   std::map<PinId, std::chrono::steady_clock::time_point> leaving_since_;
   std::chrono::steady_clock::time_point leased_at_, shelves_at_, started_at_ = std::chrono::steady_clock::now();
-  bool may_lack_copies_ = false;  // of a pin since the last listing, as its keepers have not written just the same
+  bool may_lack_copies_ = false;  // of a pin since the last listing, as its keepers may not write just the same
+  bool lacks_copies_for_certain_ = false;  // as last listed: no keeper is about to write them
   std::vector<Awaited> awaited_;
   std::chrono::steady_clock::time_point set_aside_at_;  // when a pin last was
   std::string copy_failure_;

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "api/pin_store.hpp"
+#include "api/pinner.hpp"
 #include "api/routes.hpp"
 #include "peer/margin.hpp"
 
@@ -16,6 +17,16 @@ constexpr std::size_t kMostJobProblems = 5;
 // What an operator should know of, in words; nothing if all is well.
 std::vector<std::string> problems(const peer::Status& status) {
   std::vector<std::string> found = peer::hazards(status);
+  std::set<std::string> removed;
+  for (const peer::JobState& job : status.jobs) {
+    if (is_stale(job.reported_through(), status.time))
+      removed.insert(job.waiting_for_peers.begin(), job.waiting_for_peers.end());
+  }
+  for (const peer::PeerState& peer : status.peers) removed.erase(peer.address);
+  for (const std::string& peer : removed) {
+    found.push_back(fmt::format(
+        "reports wait for {0}, which was removed: start it again, or if it is gone, `holdup admin give-up {0}`", peer));
+  }
   const std::size_t most = found.size() + kMostJobProblems;
   for (const peer::JobState& job : status.jobs) {
     if (const Nanos back = set_back_by(job, status); back > 0) {
@@ -82,6 +93,10 @@ Response get_status(const Call& call) {
   for (const peer::JobState& job : status.jobs) jobs.push_back(job_json(call, job));
   for (const peer::Counter& counter : status.counters) counters[counter.name] = counter.value;
   const peer::Margin margin = peer::margin_of(status);
+  std::string survives = peer::describe_margin(status);
+  if (const std::uint64_t lacking = call.services.pinner.past_quotas(); lacking > 0 && margin.peers > 0)
+    survives += fmt::format(
+        " Pinned incidents that may still be lost, as --incident-bytes has no room to copy them: {}.", lacking);
   const PinStore::Usage pins = call.services.pins.usage();
   return json_response(
       {{"self", status.self},
@@ -91,7 +106,7 @@ Response get_status(const Call& call) {
        {"repairing", status.repairing},
        {"problems", problems(status)},
        {"tolerate", status.redundancy.tolerate()},
-       {"survives", {{"peers", margin.peers}, {"zone", margin.zone}, {"text", peer::describe_margin(status)}}},
+       {"survives", {{"peers", margin.peers}, {"zone", margin.zone}, {"text", survives}}},
        {"refusals", status.refusals},
        {"ledger", status.ledger_state},
        {"peers", std::move(peers)},

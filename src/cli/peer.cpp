@@ -15,6 +15,7 @@
 #include "cli/peer_backend.hpp"
 #include "cli/peer_memory.hpp"
 #include "ledger/identity.hpp"
+#include "store/disk_probe.hpp"
 #include "store/segment_log.hpp"
 #include "wire/address.hpp"
 #include "wire/runtime.hpp"
@@ -102,7 +103,7 @@ bool run_boot(const Options& options, const MemoryBudget& memory) {
     check_spelling(options.address, options.founders);
   check_peer_address(options.address, options.founders, credentials);
 
-  const auto lock = store::open_disk(options.directory);
+  const auto directory = store::open_disk(options.directory);
   const auto segment_disk = store::open_disk(options.directory / "segments");
   const auto report_disk = store::open_disk(options.directory / "reports");
   store::SegmentStore segments(
@@ -130,6 +131,7 @@ bool run_boot(const Options& options, const MemoryBudget& memory) {
     const ledger::ServiceStatus status = ledger->status();
     return status.is_member && !status.voting ? status.state : "";
   };
+  const store::DiskProbe probe(*directory);
   peer::Node node({.address = options.address,
                    .memory = memory,
                    .crash_file = options.directory / "crashes-v1",
@@ -137,6 +139,7 @@ bool run_boot(const Options& options, const MemoryBudget& memory) {
                    .ledger_refusal = [&ledger] { return ledger->status().refusal; },
                    .start_again = start_again,
                    .member_votes = [&ledger] { return ledger->status().voting; },
+                   .disk_passes_probe = [&probe] { return probe.passes(); },
                    .zone = options.zone,
                    .tolerate = options.tolerate,
                    .split = options.split,

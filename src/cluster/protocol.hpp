@@ -73,13 +73,14 @@ struct Health {
   Nanos turn_length = 0;      // how long it takes to publish a window of its own groups; 0 if it has had none lately
   bool reconciled = false;    // it has no report that the ledger could still be carried forward to
   bool cannot_mend = false;   // it can neither read some reports nor write them anew, though its disk has room
+  bool fails_probe = false;   // see store::DiskProbe
 
   // If not, its copies do not count. It still lists them, from memory.
-  bool disk_works() const { return accepting && !cannot_mend && !hung_disk; }
+  bool disk_works() const { return accepting && !cannot_mend && !hung_disk && !fails_probe; }
   MSGPACK_DEFINE(boot, following, accepting, current, ready, drained_onto, archived, damaged, slow_disk, repaired,
                  stalled, most_stalled, decoding_wait, why_not_ready, drain_awaits, disk_full, regained, shed_spares,
                  compared, pin_trouble, no_room_for, room_bytes, live_bytes, short_of_room, strains, votes, cut_off,
-                 refiled, hung_disk, turn_length, reconciled, cannot_mend)
+                 refiled, hung_disk, turn_length, reconciled, cannot_mend, fails_probe)
 };
 
 // One window's analysis.
@@ -233,7 +234,8 @@ struct Recall : PeerRequest<70> {
     std::vector<std::pair<std::string, WindowId>> listed;  // once for each run of its reports, with the last window
     std::vector<WindowId> firsts;                          // those runs' first windows
     bool emptied = false;  // it began with no reports and has not caught up, so what it lacks shows nothing
-    MSGPACK_DEFINE(archived, reports, listed, firsts, emptied)
+    WindowId let_go = 0;   // see store::ReportStore::let_go_through
+    MSGPACK_DEFINE(archived, reports, listed, firsts, emptied, let_go)
   };
 };
 

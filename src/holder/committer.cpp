@@ -72,7 +72,7 @@ wire::Task<> Committer::watch_disk() {
         store.tidy();
         return store.disk_is_full();
       } catch (const Error&) {
-        return false;  // a disk that fails is found by the next write
+        return false;  // a disk that fails is found by the next write or probe
       }
     };
     const bool full = co_await wire::offload(context_.loop, wire::Lane::disk, look);

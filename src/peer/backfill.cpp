@@ -13,6 +13,7 @@ namespace {
 constexpr Nanos kCompareCheckEvery = 100 * kMillisecond;
 constexpr Nanos kCompareAgainAfter = 500 * kMillisecond;
 constexpr Nanos kDiscardEvery = kSecond, kDiscardFor = 500 * kMillisecond;
+constexpr Nanos kGroupsReturnWithin = 10 * kSecond;
 
 }  // namespace
 
@@ -27,6 +28,9 @@ wire::Task<> Backfill::keep_comparing() {
     co_await wire::sleep(context_.loop, kCompareCheckEvery);
     // What it fetched in a lapse came from the peers that answered then.
     if (std::exchange(lapses, archive_.lapses()) != archive_.lapses()) health.compared = 0;
+    // It soon counts again, and the groups move back. Their keepers meanwhile may have no room for all of their
+    // reports.
+    if (any_given_up_runs(context_, 0)) discard_at_ = context_.loop.now() + kGroupsReturnWithin;
     const replication::Disks disks = replication::live_disks(context_);
     if (!health.current) continue;
     const cluster::Ref<cluster::Keeping> keeping = context_.ledger().keeping;
@@ -168,7 +172,9 @@ wire::Task<bool> Backfill::reach_back(std::string job, cluster::Holding source, 
 
     const cluster::Recall request{{}, job, std::max<WindowId>(wanted - windows, after), windows};
     auto reply = co_await cluster::recall(context_, source.peer, request);
-    if (!reply) co_return false;
+    // A disk that has failed goes on listing what all others have let go.
+    const auto health = context_.roll.health(source.peer);
+    if (!reply) co_return health && !health->disk_works() && wanted <= store_.let_go_through(job);
     std::erase_if(reply->reports, [&](const store::Published& report) { return report.window > wanted; });
     if (reply->reports.empty()) co_return !reply->emptied;
     if (reply->reports.back().window < wanted) {  // so many do not fit in a reply

@@ -30,6 +30,7 @@ namespace {
 
 constexpr Nanos kReviewEvery = 250 * kMillisecond;
 constexpr Nanos kNamesakeGoneAfter = 10 * kSecond;
+constexpr WindowId kStuckAfterWindows = 10;  // past the grace
 constexpr std::size_t kPaceSamples = 60 * kSecond / kReviewEvery;
 
 std::vector<Counter> name_counters(const cluster::Counters& counters, const store::SegmentStore::Usage& store) {
@@ -66,6 +67,7 @@ struct Node::Impl {
         member_trouble(options.member_trouble),
         ledger_refusal(options.ledger_refusal),
         member_votes(options.member_votes),
+        disk_passes_probe(options.disk_passes_probe),
         context(options.address, loop, network, router, ledger, options.memory, options.crash_file),
         planner(context, options.split),
         padder(context, ledger),
@@ -108,6 +110,7 @@ struct Node::Impl {
     if (context.open_window() == 0) return "it cannot reach enough peers to know the time";
     if (!context.roll.own_health().accepting || context.roll.own_health().cannot_mend) return "its disk has failed";
     if (archive.stuck_on_disk() || committer.is_hung()) return "its disk does not answer";
+    if (context.roll.own_health().fails_probe) return "its disk has failed, or does not answer";
     if (!context.roll.own_health().current || reports.mending()) return "it is catching up on reports";
     if (context.ledger().spans_end() < context.open_window()) return "too few peers can take segments";
     return repair.recovering();
@@ -119,6 +122,7 @@ struct Node::Impl {
       if (written_bytes.size() > kPaceSamples) written_bytes.pop_front();
       co_await wire::sleep(context.loop, kReviewEvery);
       cluster::Health& health = context.roll.own_health();
+      health.fails_probe = !disk_passes_probe();
       health.why_not_ready = why_not_ready();
       health.votes = member_votes();
       health.reconciled = archive.is_reconciled();
@@ -147,9 +151,26 @@ struct Node::Impl {
         .disk_failed = reported && !health.disk_works()};
   }
 
+  // Only the peer whose turn it is knows whom a seal waits for. But all can tell this, and no list of peers shows it.
+  std::set<wire::Address> removed_holders_of_stuck_window(const cluster::Job& job) const {
+    const cluster::LedgerState& ledger = context.ledger();
+    const cluster::JobRecord& record = *job.record;
+    if (record.is_closed() || record.sealed > job.head || context.open_window() <= record.next + kStuckAfterWindows)
+      return {};
+    const auto span = ledger.span_of(record.next);
+    std::set<wire::Address> holders = span ? span->peers_of(record.stream, record.next) : std::set<wire::Address>();
+    std::erase_if(holders, [&](const wire::Address& peer) {
+      const auto known = ledger.peers.find(peer);
+      return known == ledger.peers.end() || known->second->duty != cluster::Duty::removed ||
+             ledger.gave_up(peer, record.next);
+    });
+    return holders;
+  }
+
   JobState describe(const std::string& name, const cluster::Job& job) const {
     const cluster::JobRecord& record = *job.record;
     assembler::Awaited awaited = assembler.awaited(name);
+    if (awaited.empty()) awaited.peers = removed_holders_of_stuck_window(job);
     std::vector<std::string> no_room_on;
     for (const auto& [peer, duty] : context.ledger().peers) {
       const auto& health = context.roll.health(peer);
@@ -180,7 +201,7 @@ struct Node::Impl {
   store::SegmentStore& segments;
   store::ReportStore& reports;
   std::function<std::string()> member_trouble, ledger_refusal;
-  std::function<bool()> member_votes;
+  std::function<bool()> member_votes, disk_passes_probe;
   bool was_enrolled = false;
   cluster::Context context;
 

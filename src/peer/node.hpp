@@ -33,6 +33,8 @@ class Node {
     // Called once if its seat was taken, and whatever took it has gone. Only a new boot can enrol again.
     std::function<void()> start_again = [] {};
     std::function<bool()> member_votes = [] { return false; };
+    // Whether the disk works, as far as something other than the stores can tell.
+    std::function<bool()> disk_passes_probe = [] { return true; };
     std::string zone;  // these two as in cluster::PeerRecord
     int tolerate = 1;
     assembler::SplitRule split;

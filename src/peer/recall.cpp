@@ -48,6 +48,7 @@ wire::Task<cluster::Recall::Reply> answer_recall(wire::Loop& loop, store::Report
   if (request.list) return list_jobs(store, std::move(request), blank);
   return wire::offload(loop, wire::Lane::disk, [&store, request = std::move(request), blank] {
     cluster::Recall::Reply reply = blank;
+    reply.let_go = store.let_go_through(request.job);
     std::size_t bytes = 0;
     const auto held = store.range(request.job);
     const WindowId from = request.last && held ? held->last : request.after + 1;

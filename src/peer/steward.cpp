@@ -12,6 +12,8 @@ namespace {
 constexpr Nanos kStewardEvery = 500 * kMillisecond;
 // Longer than a restart takes.
 constexpr Nanos kStandInAfter = 30 * kSecond;
+// A peer that is given up while it runs, as after a restore, counts again by then.
+constexpr WindowId kCountsAgainWithinWindows = 30;
 
 std::vector<wire::Address> staying_peers(const cluster::Context& context) {
   const cluster::LedgerState& ledger = context.ledger();
@@ -64,6 +66,14 @@ bool needs_stand_in(const cluster::Context& context, const wire::Address& peer) 
   return !context.roll.health(peer) && context.roll.silent_for(peer) >= kStandInAfter;
 }
 
+bool any_given_up_runs(const cluster::Context& context, WindowId since) {
+  return std::ranges::any_of(context.ledger().peers, [&](const auto& peer) {
+    const cluster::PeerRecord& record = *peer.second;
+    return record.duty == cluster::Duty::active && record.is_given_up() && record.given_up_through >= since &&
+           context.roll.health(peer.first);
+  });
+}
+
 bool have_all_reports(const cluster::Context& context, const std::vector<wire::Address>& peers,
                       ledger::Revision revision) {
   const std::uint64_t disks = replication::fingerprint(replication::live_disks(context));
@@ -112,6 +122,8 @@ wire::Task<> Steward::keep_watch() {
     const cluster::LedgerState& ledger = context_.ledger();
     if (!ledger.keeping->is_fleet() && ledger.jobs.size() <= fleet_above_) continue;
     if (!context_.mirror.fresh() || !ledger.occupied(context_.self) || context_.roll.rank(0) != 0) continue;
+    // Moving its groups there and back would push other reports out of the budgets.
+    if (any_given_up_runs(context_, context_.open_window() - kCountsAgainWithinWindows)) continue;
     const cluster::Keeping next = next_keeping();
     if (next.groups == ledger.keeping->groups) continue;
     const bool founds = !ledger.keeping->is_fleet();

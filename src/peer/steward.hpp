@@ -22,6 +22,9 @@ class Steward {
 // Whether that keeper has been away for so long that others should keep its groups too.
 bool needs_stand_in(const cluster::Context& context, const wire::Address& peer);
 
+// Whether a peer answers though it is given up, through that window or a later one.
+bool any_given_up_runs(const cluster::Context& context, WindowId since);
+
 // Whether each of those peers has all the reports that it would keep of those on any live peer, and has synced all that
 // were committed by that revision.
 bool have_all_reports(const cluster::Context& context, const std::vector<wire::Address>& peers,

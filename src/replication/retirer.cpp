@@ -11,7 +11,7 @@ namespace {
 
 constexpr Nanos kLookEvery = 100 * kMillisecond;
 // Parts of a store's room. The rest is for the events that come while the ledger is asked.
-constexpr double kSecondsAt = 0.7, kAsksAt = 0.8, kShedsAt = 0.875, kPassesLeasesAt = 0.92, kTakesBackBelow = 0.5;
+constexpr double kSecondsAt = 0.7, kAsksAt = 0.8, kShedsAt = 0.875, kPassesLeasesAt = 0.92;
 
 std::uint64_t part_of(std::uint64_t bytes, double part) {
   return static_cast<std::uint64_t>(part * static_cast<double>(bytes));
@@ -138,7 +138,8 @@ wire::Task<> Retirer::keep_shedding() {
   for (;;) {
     co_await wire::sleep(context_.loop, kLookEvery);
     const store::SegmentStore::Usage usage = store_.usage();
-    if (usage.bytes < part_of(usage.room_bytes(), kTakesBackBelow) && bytes_over(usage, 1) == 0 &&
+    // What it has shed and not yet deleted is live again afterwards.
+    if (usage.bytes < part_of(usage.room_bytes(), kSecondsAt) && bytes_over(usage, 1) == 0 &&
         context_.ledger().retention->shed.contains(context_.self.peer)) {
       const auto take_back = [this](cluster::Retention& retention) { retention.shed.erase(context_.self.peer); };
       co_await change_retention(context_, take_back);

@@ -26,6 +26,18 @@ TEST(JobStates, ANewRunHasNeitherTheLastOnesAnswerNorItsAge) {
   EXPECT_THAT(peer.get("/api/v1/status"), testing::HasSubstr("are 20 s behind"));
 }
 
+TEST(JobStates, ARemovedPeerThatReportsWaitForIsNamedWithItsRemedy) {
+  TestPeer peer;
+  peer.backend.change([](peer::Status& status) {
+    status.time = window_start(kStart + 30);
+    status.peers = {{"dead:1"}};
+    status.jobs = {{.job = "j", .running = true, .waiting_for_peers = {"dead:1", "removed:1"}, .next = kStart}};
+  });
+  const std::string problems = peer.json("/api/v1/status")["problems"].dump();
+  EXPECT_THAT(problems, testing::HasSubstr("holdup admin give-up removed:1"));
+  EXPECT_THAT(problems, testing::Not(testing::HasSubstr("give-up dead:1")));
+}
+
 TEST(JobStates, AFirstReportThatNeverComesIsLate) {
   TestPeer peer;
   peer.backend.change([](peer::Status& status) {

@@ -5,6 +5,7 @@
 #include <fstream>
 #include <random>
 
+#include "analysis/open_bugs.hpp"
 #include "api/fixture.hpp"
 #include "api/pinner.hpp"
 
@@ -63,6 +64,24 @@ TEST(PinStore, OneThatIsSetAsideDoesNotLeaveBeforeItsTurn) {
   add(store, "j", 4, 40);
   EXPECT_THAT(store.leaving(), ElementsAre(PinId::of("j", {1, 1})));
   EXPECT_THAT(store.aside(), ElementsAre(PinId::of("j", {2, 2})));
+}
+
+TEST(PinStore, WhatIsLentOutlastsARestartUntilItIsBack) {
+  const test::ScratchDirectory directory;
+  const Pin lent{PinId::of("j", {1, 1}), 90}, borrowed{PinId::of("j", {2, 2}), 100};
+  std::optional<PinStore> store(std::in_place, directory.path(), 100);
+  add(*store, "j", 1, lent.bytes);
+  store->let_go({&lent.id, 1}, true);
+  store->borrow(borrowed);
+  add(*store, "j", 2, borrowed.bytes);
+  store->erase(lent.id);
+  store.emplace(directory.path(), 100);
+  EXPECT_EQ(store->stock().lent, (PinSizes{{lent.id, lent.bytes}}));
+  EXPECT_EQ(store->stock().borrowed, (PinSizes{{borrowed.id, borrowed.bytes}}));
+  store->forget_lent();
+  store.emplace(directory.path(), 100);
+  EXPECT_THAT(store->stock().lent, IsEmpty());
+  EXPECT_THAT(store->stock().borrowed, IsEmpty());
 }
 
 TEST(PinStore, KeepsNothingOfABundleThatFails) {
@@ -517,6 +536,18 @@ TEST_F(FullShelf, DoesNotPinAgainAfterARestartWhatPeersThatAreNotReadyYetHave) {
   EXPECT_EQ(full.json("/api/v1/pins")["pins"][0]["name"], older.filename().string());
 }
 
+TEST_F(FullShelf, StatusCountsThePinsThatNoOtherQuotaHasRoomFor) {
+  TestPeer none;
+  introduce_all({&full, &none, &other});
+  ASSERT_TRUE(eventually([&] { return full.backend.pins_doubled == 7; }));
+  const auto says = [&] { return full.json("/api/v1/status")["survives"]["text"].get<std::string>(); };
+  full.backend.change([](peer::Status& status) {
+    for (peer::PeerState& peer : status.peers) peer.accepting = true;
+  });
+  EXPECT_THAT(says(), testing::EndsWith("has no room to copy them: 1."));
+  EXPECT_OPEN_BUG(1161, full.json("/api/v1/status")["survives"]["peers"].get<int>(), 0);
+}
+
 TEST_F(AgedOut, ARestartDoesNotPinAgainWhatTheQuotaHasEvicted) {
   constexpr std::size_t kJobs = 12;
   TestPeer peer{while_held.size()};
@@ -667,6 +698,34 @@ TEST(Pinner, AWidePinIsCopiedToAKeeperThatWroteANarrowOne) {
   for (TestPeer* peer : {&roomy, &small}) peer->publish("j", std::string(20, '.') + "33333" + std::string(15, '.'));
   EXPECT_TRUE(eventually([&] { return pins_on(small) == 2; }));
   EXPECT_EQ(download(small, query(15, 22) + "&local=1").windows, span(15, 22));
+}
+
+TEST(Pinner, AWidePinWithOneCopyIsNotTakenForDoubled) {
+  TestPeer roomy{kGiB}, small{256 * kKiB};
+  introduce_all({&roomy, &small});
+  ASSERT_TRUE(eventually([&] { return roomy.backend.pins_doubled == 7 && small.backend.pins_doubled == 7; }));
+  const std::string story = std::string(20, '.') + "33333";
+  roomy.publish("j", story);
+  ASSERT_TRUE(eventually([&] { return pins_on(roomy) == 1; }));
+  const auto pinned_at = std::chrono::steady_clock::now();
+  ASSERT_TRUE(eventually([&] { return roomy.backend.pins_doubled == 0; }));
+  EXPECT_LT(std::chrono::steady_clock::now() - pinned_at, std::chrono::seconds(8));
+
+  // The clock stands still, so the pin stays new.
+  small.publish("j", story);
+  ASSERT_TRUE(eventually([&] { return roomy.backend.pins_doubled == 7; }));
+  EXPECT_EQ(download(small, query(15, 22) + "&local=1").windows, span(15, 22));
+}
+
+TEST(Pinner, NorIsOneWhoseOtherKeeperHadFewerReports) {
+  TestPeer early{kGiB}, late{kGiB};
+  introduce_all({&early, &late});
+  ASSERT_TRUE(eventually([&] { return early.backend.pins_doubled == 7 && late.backend.pins_doubled == 7; }));
+  early.publish("j", std::string(20, '.') + "3");
+  ASSERT_TRUE(eventually([&] { return pins_on(early) == 1; }));
+  late.publish("j", std::string(20, '.') + "33333");
+  ASSERT_TRUE(eventually([&] { return pins_on(early) == 2; }));
+  EXPECT_EQ(download(early, query(15, 22) + "&local=1").windows, span(15, 22));
 }
 
 TEST(Pinner, StepsInForKeepersThatHaveDied) {

@@ -1,4 +1,5 @@
 // A fleet's reports outlast give-ups, restores and a job's long rest.
+#include "analysis/open_bugs.hpp"
 #include "peer/fleet_fixture.hpp"
 #include "peer/lineage.hpp"
 
@@ -89,6 +90,18 @@ TEST_F(FleetHistory, KeepersThatWereGivenUpBringBackEveryReport) {
     const sim::Reports& published = oracle.reports("job0");
     EXPECT_EQ(std::ssize(held), std::distance(published.begin(), published.upper_bound(held.back().window)));
   }
+}
+
+TEST_F(FleetHistory, APeerThatIsGivenUpWhileItRunsDeletesNoReport) {
+  const wire::Address keeper = keepers("job0").front();
+  const WindowId first = peers.at(keeper).boot()->reports.range("job0")->first;
+  const auto has_deleted = [&] {
+    return peers.at(keeper).boot()->reports.range("job0").value_or(store::ReportStore::Range{}).first != first;
+  };
+  const cluster::Keeping before = oracle.keeping();
+  give_up(keeper);
+  EXPECT_FALSE(within(30, [&] { return has_deleted() || oracle.keeping().groups != before.groups; }));
+  EXPECT_TRUE(healthy());
 }
 
 TEST_F(FleetHistory, AReportThatIsLostCostsNoneBeforeIt) {
@@ -219,6 +232,25 @@ TEST_F(CopiesInTurn, AreAllAwaitedByALedgerThatKnowsItWasRestored) {
   ASSERT_TRUE(within(60, [&] { return healthy(); }));
   // A crash leaves no proof that the very last was committed.
   for (const auto& [job, last] : served) expect_original(job, last - 1);
+}
+
+// Nothing tells that ledger from one whose power was cut.
+TEST_F(CopiesInTurn, AreAllAwaitedByALedgerFromDiskImages) {
+  peers.at("d").disk.restore({});  // its later reports would give the restore away
+  for (const char* address : {"a", "b", "c", "d"}) peers.at(address).start();
+  stage.world.run_for(5 * kSecond);
+  give_up("a");
+  give_up("b");
+  run_again("new");
+  stage.world.run_for(30 * kSecond);
+  peers.at("e").start();
+  ASSERT_TRUE(within(60, [&] { return healthy(); }));
+  const auto is_kept = [&](const auto& each) {
+    const auto& [job, last] = each;
+    return pack(peers.at(keepers(job).front()).boot()->reports.read(job, last - 1, 1)) ==
+           pack(std::vector{oracle.reports(job).at(last - 1).published});
+  };
+  EXPECT_OPEN_BUG(822, std::ranges::all_of(served, is_kept), true);
 }
 
 TEST_F(FleetHistory, AKeeperFilesWhatItHadDeferredWithoutTheLedger) {

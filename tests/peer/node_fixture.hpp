@@ -33,6 +33,7 @@ class NodeFixture : public testing::Test {
           node({.address = address,
                 .memory = test.memory,
                 .crash_file = test.crash_file,
+                .disk_passes_probe = [this] { return passes_probe; },
                 .split = test.split,
                 .early_answers = test.early_answers,
                 .fleet_above = test.fleet_above},
@@ -40,6 +41,7 @@ class NodeFixture : public testing::Test {
     ~Peer() { loop.stop(); }
 
     sim::Disk disk;
+    bool passes_probe = true;
     store::SegmentStore segments;
     store::ReportStore reports;
     wire::Router router{network};

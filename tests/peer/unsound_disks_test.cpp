@@ -155,7 +155,33 @@ TEST_F(UnsoundDisks, OneThatHasFailedIsDrainedOnceItsReportsHaveAgedOut) {
   world.run_for(40 * kSecond);
   ASSERT_GT(peers.at("a").reports.range("job")->first, peers.at("d").reports.range("job")->last);
   drain("d");
-  EXPECT_OPEN_BUG(1015, run_until([&] { return drained("d"); }, 30 * kSecond), true);
+  EXPECT_TRUE(run_until([&] { return drained("d"); }, 30 * kSecond));
+}
+
+TEST_F(UnsoundDisks, OneThatHasFailedIsDrainedOnceFullBudgetsHaveLetItsReportsGo) {
+  retention.bytes = 16 * kKiB;
+  run_on({{"a", 200}, {"b", 200}, {"c", 200}, {"d", 200}});
+  fail_disk_of("d");
+  EXPECT_THROW(peers.at("d").reports.read("job", 0, 1), Error);
+  world.run_for(40 * kSecond);
+  ASSERT_GT(peers.at("a").reports.range("job")->first, peers.at("d").reports.range("job")->last);
+  drain("d");
+  EXPECT_TRUE(run_until([&] { return drained("d"); }, 30 * kSecond));
+}
+
+TEST_F(UnsoundDisks, OneThatHasFailedIsNotDrainedOfReportsThatOthersWouldKeep) {
+  start("d");
+  retention.bytes = 16 * kKiB;
+  run_on({{"a", 200}, {"b", 200}, {"c", 200}});
+  world.run_for(40 * kSecond);
+  ASSERT_GT(peers.at("a").reports.range("job")->first, peers.at("d").reports.range("job")->first);
+  fail_disk_of("d");
+  EXPECT_THROW(peers.at("d").reports.read("job", 0, 1), Error);
+  retention = {};
+  restart_with_its_disk("a");
+  drain("d");
+  EXPECT_FALSE(run_until([&] { return drained("d"); }, 90 * kSecond));
+  EXPECT_TRUE(peers.at("d").node.status().peers.back().draining);
 }
 
 TEST_F(UnsoundDisks, OneThatFailsInAnIdleClusterIsNotHealthyUntilItWorks) {
@@ -172,6 +198,20 @@ TEST_F(UnsoundDisks, OneThatFailsInAnIdleClusterIsNotHealthyUntilItWorks) {
   peers.at("d").disk.failing_syncs = 0;
   peers.at("d").disk.unreadable = false;
   EXPECT_TRUE(run_until([&] { return healthy(); }, 60 * kSecond));
+}
+
+TEST_F(UnsoundDisks, OneThatOnlyTheProbeFindsFailedHoldsNoCopies) {
+  run_on({{"a", 200}, {"b", 200}, {"c", 200}, {"d", 200}});
+  ending = true;
+  world.run_for(30 * kSecond);
+  for (const char* peer : {"b", "d"}) peers.at(peer).segments.append({&item, 1});
+  peers.at("d").passes_probe = false;
+  world.run_for(kSecond);
+  EXPECT_FALSE(run_until([&] { return healthy(); }, 30 * kSecond));
+  EXPECT_TRUE(peers.at("a").node.status().peers.back().disk_failed);
+  EXPECT_EQ(copies_among({"a", "b", "c"}), 2);
+  peers.at("d").passes_probe = true;
+  EXPECT_TRUE(run_until([&] { return healthy(); }, 30 * kSecond));
 }
 
 TEST_F(UnsoundDisks, ADrainEndsThoughAllSyncsAreSlow) {

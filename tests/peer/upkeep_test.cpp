@@ -71,6 +71,20 @@ TEST_F(Upkeep, APeerWhoseDiskHasRoomAgainTakesCopiesOfWhatItShed) {
   EXPECT_EQ(fewest_copies("job", 0, shed_by("b") - 1, {"a", "c"}), 2);
 }
 
+TEST_F(Upkeep, SoDoesOneThatIsStillOverHalfFull) {
+  run_on({{"a", 200}, {"b", 200}, {"c", 100}});
+  peers.at("c").disk.capacity_bytes = 100 * kWindowBytes / 4 + 65 * kWindowBytes;
+  ASSERT_TRUE(run_until([&] { return shed_by("c") > 0; }, 90 * kSecond));
+  peers.at("c").disk.capacity_bytes = sim::Disk::kRoomy;
+  world.run_for(5 * kSecond);
+  const store::SegmentStore::Usage usage = peers.at("c").segments.usage();
+  ASSERT_GT(usage.bytes, usage.budget_bytes / 2);
+  peers.at("b").disk.capacity_bytes = 200 * kWindowBytes / 4 + 65 * kWindowBytes;
+  ASSERT_TRUE(run_until([&] { return shed_by("b") > 0 || floor() > 0; }, 20 * kSecond));
+  EXPECT_EQ(floor(), 0);
+  EXPECT_EQ(fewest_copies("job", 0, shed_by("b") - 1, {"a", "c"}), 2);
+}
+
 // As when the fourth peer, which had those copies, is removed.
 TEST_F(Upkeep, TheFloorRisesToWhatAllPeersButOneHaveShed) {
   cluster::Retention record;

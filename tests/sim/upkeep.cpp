@@ -108,7 +108,15 @@ class Upkeep {
     for (const Nanos end = stage_.world.now() + duration; stage_.world.now() < end;) {
       if (stage_.world.now() < slow_until_) slowed_->boot()->loop.hang_disk_for(kSlowDisk);
       stage_.world.run_for(kUpkeepTick);
-      if (!is_restored_) census_.observe();
+      is_restored_ ? note_retirements() : census_.observe();
+    }
+  }
+
+  // The ledger has only each peer's last.
+  void note_retirements() {
+    for (const Machine* machine : cluster_.members()) {
+      for (const auto& [job, floor] : census_.retired_reports(*machine))
+        retired_since_restore_[machine][job] = std::max(retired_since_restore_[machine][job], floor);
     }
   }
 
@@ -309,11 +317,11 @@ class Upkeep {
 
   // A peer that is short of room need not fetch older reports, but keeps those of its backup until it retires them.
   WindowId first_owed(const Machine& machine, const std::string& job,
-                      const std::map<const Machine*, WindowId>& firsts) const {
+                      const std::map<const Machine*, WindowId>& firsts) {
     if (machine.has_room_for_reports()) return std::ranges::min(std::views::values(firsts));
     const WindowId held = machine.boot()->reports.range(job).value().first;
     if (!firsts.contains(&machine)) return held;
-    return std::min(held, std::max(firsts.at(&machine), census_.retired_reports(machine)[job]));
+    return std::min(held, std::max(firsts.at(&machine), retired_since_restore_[&machine][job]));
   }
 
   // It ends the run, as neither the oracle nor the census can follow the ledger back.
@@ -589,6 +597,7 @@ class Upkeep {
   const Nanos disk_delay_ = random_.between(1, 5) * kMillisecond;
   const bool idle_ = random_.one_in(4);  // all jobs end before the changes
   bool is_restored_ = false;
+  std::map<const Machine*, store::ReportStore::Surplus> retired_since_restore_;
   Machine* slowed_ = nullptr;
   Nanos slow_until_ = 0;
   Census census_{cluster_};
