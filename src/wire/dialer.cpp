@@ -199,10 +199,10 @@ class Dialer::Line final : public Connection {
     for (auto& [id, call] : std::exchange(calls_, {})) dialer_.fail(address_, std::move(call.respond), why);
     // Once a peer has let this caller in, one that hangs up is more likely to be dying.
     if (dialer_.on_distrust && (distrust_ || (turned_away && !dialer_.greeted_))) dialer_.on_distrust(why);
-    if (turned_away || refused_) {
-      dialer_.note_rebuff(address_, why, alias_since_ ? kLongestPauseWhenMisled : kLongestPause);
-    } else {
+    if (!turned_away && !refused_) {
       dialer_.rebuffs_.erase(address_);
+    } else if (use_ != Use::will) {  // a peer with no room for a will still serves the connections that it has
+      dialer_.note_rebuff(address_, why, alias_since_ ? kLongestPauseWhenMisled : kLongestPause);
     }
     dialer_.lines_.erase({address_, use_});
   }

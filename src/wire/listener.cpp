@@ -23,6 +23,8 @@ constexpr std::size_t kMaxSessions = 20000;
 constexpr std::size_t kIdleSessionBytes = 24 * kKiB;  // with TLS, and its socket in the kernel
 constexpr int kMaxStalledSweeps = 10;  // counted rather than timed, so that a pause of this process drops nobody
 constexpr int kMaxSilentTailSweeps = 2;
+// In tenths of the most sessions. Wills only tell a stop from a crash, so they give way to sources.
+constexpr std::size_t kWillsComeUpTo = 7, kWillsStayUpTo = 8, kSourcesComeUpTo = 9;
 constexpr Nanos kAcceptRetry = 100 * kMillisecond;
 constexpr const char* kOtherRelease =
     "it is of another release of holdup: give each job the cluster's own library or jar and restart it, and upgrade "
@@ -55,8 +57,15 @@ class Listener::Session final : public Connection {
     open();
   }
 
+  bool holds_will() const { return will_.type == kWillType; }
+  // The will is then read as it stands, and its source leaves another.
+  void end_tail() {
+    std::error_code gone;
+    socket().shutdown(Tcp::socket::shutdown_receive, gone);
+  }
+
   void sweep() {
-    if (will_.type == kWillType) return sweep_tail();
+    if (holds_will()) return sweep_tail();
     if (greeted() && !mid_read() && !mid_write()) stalled_sweeps_ = 0;
     if (++stalled_sweeps_ > kMaxStalledSweeps) drop();
   }
@@ -77,6 +86,8 @@ class Listener::Session final : public Connection {
       return true;
     }
     if (header.type == kWillType && header.body_bytes() > kMaxWillBytes) throw Error("the will is too long");
+    if (header.type == kWillType && listener_.is_fuller_than(kWillsComeUpTo))
+      return refuse(header.id, "the peer keeps its connections for events");
     const bool from_source = role_ == Role::source || header.type <= kLastSourceType;
     // Without credentials, a source shows itself only by what it asks.
     if (!std::exchange(has_asked_, true) && from_source && role_ != Role::source) require_place_for_source();
@@ -129,7 +140,7 @@ class Listener::Session final : public Connection {
     std::error_code gone;
     const std::size_t unread = socket().available(gone);
     if (std::exchange(unread_, unread) != unread) stalled_sweeps_ = 0;
-    if (++stalled_sweeps_ > kMaxSilentTailSweeps) socket().shutdown(Tcp::socket::shutdown_receive, gone);
+    if (++stalled_sweeps_ > kMaxSilentTailSweeps) end_tail();
   }
 
   void read_tail() {
@@ -168,7 +179,7 @@ class Listener::Session final : public Connection {
 
   // Sources cannot take the last places, which are for peers and for saying this.
   void require_place_for_source() const {
-    if (listener_.sessions_.size() > listener_.max_sessions_ / 10 * 9) throw Error("the peer has too many connections");
+    if (listener_.is_fuller_than(kSourcesComeUpTo)) throw Error("the peer has too many connections");
   }
 
   void answer(std::uint64_t id, Frame reply) {
@@ -286,8 +297,19 @@ void Listener::note_stranger(const std::string& host, const std::string& reason)
   strangers.push_back({host, reason, loop_.now()});
 }
 
+bool Listener::is_fuller_than(std::size_t tenths, std::size_t leaving) const {
+  return sessions_.size() > max_sessions_ / 10 * tenths + leaving;
+}
+
 void Listener::sweep() {
-  for (const auto& session : std::vector(sessions_.begin(), sessions_.end())) session->sweep();
+  std::size_t leaving = 0;
+  for (const auto& session : std::vector(sessions_.begin(), sessions_.end())) {
+    if (session->holds_will() && is_fuller_than(kWillsStayUpTo, leaving)) {
+      session->end_tail();
+      ++leaving;
+    }
+    session->sweep();
+  }
   loop_.after(kSecond, [this] { sweep(); });
 }
 

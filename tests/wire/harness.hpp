@@ -82,10 +82,10 @@ class Process {
  public:
   // Listens if it is given a handler.
   explicit Process(Network::Handler handler = nullptr, std::optional<Credentials> credentials = std::nullopt,
-                   Address at = free_address())
+                   Address at = free_address(), const MemoryBudget& memory = {})
       : address(std::move(at)), runtime_(std::move(credentials)) {
     if (handler) {
-      runtime_.listen(address);
+      runtime_.listen(address, "", memory);
       runtime_.network().serve(std::move(handler));
     }
     thread_ = std::jthread([this] { runtime_.run(); });

@@ -20,6 +20,7 @@ namespace {
 
 constexpr Nanos kRenewWordsAfter = 70 * kMillisecond;  // so in every slice, at the least
 constexpr Nanos kWillTimeout = 8 * kSecond, kLeaveWillAgainAfter = 500 * kMillisecond;
+constexpr int kMostDoublings = 5;  // of that, so that a peer with no room for wills is not kept busy by them
 constexpr int kBriefBlockMs = 100;
 // On busy cores, a thread may need so long to take a signal. A process that survives for longer has blocked it.
 constexpr Nanos kDeliveryTakes = 500 * kMillisecond;
@@ -103,7 +104,7 @@ void Tripwire::renew(Courier& courier) {
   for (Line& line : lines_) {
     if (line.dialling || now < line.due) continue;
     if (line.socket) renew(line, courier);
-    line.due = now + (line.socket ? kRenewWordsAfter : kLeaveWillAgainAfter);
+    line.due = now + (line.socket ? kRenewWordsAfter : kLeaveWillAgainAfter << line.failures);
     if (!line.socket) leave_will(line, courier);
   }
 }
@@ -140,6 +141,7 @@ void Tripwire::leave_will(Line& line, Courier& courier) {
 void Tripwire::arm(Line& line, Descriptor socket) {
   const int on = 1;
   line.dialling = false;
+  line.failures = socket ? 0 : std::min(line.failures + 1, kMostDoublings);
   if (!socket || setsockopt(socket.number(), IPPROTO_TCP, TCP_CORK, &on, sizeof on) != 0) return;
   if (!watcher_.joinable() && !start_watcher()) return;
   line.socket = std::move(socket);

@@ -59,7 +59,8 @@ class Tripwire {
     wire::Address peer;
     wire::SourceId source = 0;
     bool dialling = false;
-    Nanos due = 0;  // the next renewal, or the next try at a peer
+    int failures = 0;  // of the latest tries
+    Nanos due = 0;     // the next renewal, or the next try at a peer
   };
 
   void renew(Line& line, Courier& courier);
