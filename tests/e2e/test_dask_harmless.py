@@ -10,6 +10,7 @@ import pytest
 from conda_forge import conda
 from local_cluster import ROOT, Cluster
 from local_dask import FROM_CHECKOUT, START_S, Dask
+from on_and_off import assert_fails_alike
 from slow_service import places_with
 
 pytestmark = pytest.mark.xdist_group("dask-harmless")
@@ -93,3 +94,11 @@ def test_no_secret_is_in_a_report_an_export_a_metric_or_a_stored_file(shared_clu
     assert {name for name, _ in numbered} == {"itemgetter", "Scorer", "Bare", "len"}
     assert all(0 <= int(number) < 256 for _, number in numbered), "more than a byte could give a text away"
     assert sum(op.startswith("Bare #") for op in ops) > 1, "stages that Dask tells apart must stay apart"
+
+
+def test_a_failing_programs_output_files_and_status_are_the_same(shared_cluster: Cluster, tmp_path: Path) -> None:
+    command = [conda("dask") / "bin/python", Path(__file__).with_name("dask_failing.py")]
+    settings = {f"DASK_DISTRIBUTED__{server}__PRELOAD": "['holdup.dask']" for server in ("SCHEDULER", "WORKER")}
+    assert_fails_alike(
+        shared_cluster, "failing", command, tmp_path, settings | FROM_CHECKOUT | {"HOLDUP_JOB": "failing"}
+    )

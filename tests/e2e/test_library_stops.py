@@ -10,17 +10,22 @@ from pathlib import Path
 
 import pytest
 from local_cluster import ROOT, Cluster, Json
+from on_and_off import assert_fails_alike
 from test_python_harmless import FROM_CHECKOUT
 
 pytestmark = pytest.mark.xdist_group("stops")
 
 
+def compiled(source: str, directory: Path) -> Path:
+    built, library = directory / Path(source).stem, ROOT / "build/libholdup.so.0"
+    options = ["-std=c++20", f"-I{ROOT}/include", f"-Wl,-rpath,{library.parent}"]
+    subprocess.run(["g++", *options, ROOT / "tests/data/client" / source, library, "-o", built], check=True)
+    return built
+
+
 @pytest.fixture(scope="module")
 def program(tmp_path_factory: pytest.TempPathFactory) -> Path:
-    built, library = tmp_path_factory.mktemp("stopped") / "stopped", ROOT / "build/libholdup.so.0"
-    options = ["-std=c++20", f"-I{ROOT}/include", f"-Wl,-rpath,{library.parent}"]
-    subprocess.run(["g++", *options, ROOT / "tests/data/client/stopped.cpp", library, "-o", built], check=True)
-    return built
+    return compiled("stopped.cpp", tmp_path_factory.mktemp("stopped"))
 
 
 def stop(command: list[object], environment: dict[str, str], number: int = signal.SIGTERM) -> tuple[int, list[str]]:
@@ -237,3 +242,8 @@ def test_so_is_one_long_after_a_raise(shared_cluster: Cluster, program: Path) ->
 def test_a_kill_is_a_crash(shared_cluster: Cluster, program: Path) -> None:
     stop([program, "plain", "killed"], shared_cluster.environment, signal.SIGKILL)
     assert listed_from_now(shared_cluster, "killed") == [{"worker": 0, "reason": "silent"}]
+
+
+def test_output_files_and_status_are_the_same(shared_cluster: Cluster, tmp_path: Path) -> None:
+    program = compiled("ordinary.cpp", tmp_path)
+    assert_fails_alike(shared_cluster, "ordinary-cpp", [program], tmp_path)

@@ -12,7 +12,7 @@ import pytest
 from conda_forge import conda
 from local_cluster import ROOT, Cluster, Json, free_ports
 from local_torch import ADAPTER, TRAIN, Torchrun, all_events, on_loopback, python, recording
-from on_and_off import SECRET, assert_keeps_no_secret
+from on_and_off import SECRET, assert_fails_alike, assert_keeps_no_secret
 
 pytestmark = pytest.mark.xdist_group("torch")
 START_S = 180
@@ -152,3 +152,8 @@ for inputs in {"labels": labels, "tokens": tokens}, ((labels, tokens, mask), {})
 """
     counts = subprocess.check_output([python(), "-c", program], env=os.environ | recording("", ""), text=True)
     assert counts.split() == ["200", "200", "200", "0"]
+
+
+def test_a_failing_scripts_output_files_and_status_are_the_same(shared_cluster: Cluster, tmp_path: Path) -> None:
+    command = [python(), *ADAPTER, ROOT / "tests/data/torch/ordinary.py"]
+    assert_fails_alike(shared_cluster, "failing", command, tmp_path, recording("failing", shared_cluster.address))
