@@ -25,7 +25,10 @@ All 60 reports now say `skew`. With the same shard and a slow worker, all 60 sti
 
 Scaling by the part alone would be wrong for the commonest task, whose small result varies with no effect on its work. My first version let a part that had grown long ago excuse a later slowdown, so the shortest time of the larger shard now counts.
 
-**Tests.** Four cases of `test_a_shard_that_grows_counts_as_far_as_its_task_takes_longer` fail without the fix. Its other two, and the two tests after it, are controls.
+A tester (a model) then found a slow worker that was excused by the 9 kB log of retries that it returned (`dask_retry_log_hides_a_slow_worker`). A result now counts in this way only if it was already 32 KiB.
+In one of its two runs the tester also saw 12 all-clears beside a throughput of 0.36. Why the judge gave them was not traced.
+
+**Tests.** Four cases of `test_a_shard_that_grows_counts_as_far_as_its_task_takes_longer` fail without the fix. Its other three, and the two tests after it, are controls.
 
 **Cost.** A worker that becomes slow just as a steady part grows is taken to have more work.
 

@@ -4,11 +4,15 @@
 
 **Cause.** Python handles `SystemExit` without leaving it in `sys.last_value`, and tells no hook the status.
 
-**Fix.** The recorder wraps `sys.exit`, and notes where the main thread's outermost frame stood during a call that would fail. If the frame has stopped there by the time of `atexit`, or at the end of a `finally`,
-the rank is missing at once. An exit that was caught, or that came from another thread or an exit handler, does not count.
+**Fix.** The interpreter reads the exception's `code` in order to exit, and nothing else reads it while no Python code runs. The recorder makes that attribute a property, and notes such a read.
+Python 3.11's `sys.exit` makes no exception at all, so a wrapper makes one for a number or a text.
 
-Replacing the attribute `code` of the type `SystemExit` would see every form. I did not try it, as it changes a built-in type in a user's job.
+**My first fix was wrong.** It noted where the outermost frame stood during a failing `sys.exit`, and looked whether it had stopped there. A tester (a model) showed with `mpi4py_clean_exit_is_silent` that a program
+which caught such an exit, and later left by `exit(0)` in the same outer call, had all its ranks listed. It also missed `raise SystemExit(1)`.
 
-**Test.** The cases `status` and `text` of `test_a_rank_that_raises_is_missing_while_the_others_go_on` failed before. Another rank in each is the control. They ran only on Python 3.11.
+**Test.** The cases `status`, `text` and `raise` of `test_a_rank_that_raises_is_missing_while_the_others_go_on` failed before. Another rank in each is the control. They run on Python 3.11.
+Outside CI and without MPI, twelve kinds of exit gave the same status and error output with and without the hooks on 3.11, 3.12 and 3.14.
 
-**Left.** `raise SystemExit(1)`, the built-in `exit`, and a `sys.exit` that was imported by name before MPI began are still unseen until the others finish. The case `raise` is expected to fail.
+**Cost.** The recorder changes a built-in type's dictionary, which Python does not promise to allow.
+
+**Left.** Before Python 3.12, `sys.exit` with another kind of object, or one that was imported by name before MPI began, is still unseen until the others finish.

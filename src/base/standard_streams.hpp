@@ -15,12 +15,22 @@ class StandardStreamsReserved {
  public:
   StandardStreamsReserved() {
     for (int number = 0; number <= STDERR_FILENO; ++number) {
-      if (fcntl(number, F_GETFD) < 0) held_[number] = Descriptor(open("/", O_PATH | O_CLOEXEC));
+      if (fcntl(number, F_GETFD) < 0) held_[number] = open("/", O_PATH | O_CLOEXEC);
+    }
+  }
+  StandardStreamsReserved(const StandardStreamsReserved&) = delete;
+  // The job may have put a file of its own in a placeholder's place.
+  ~StandardStreamsReserved() {
+    for (const int number : held_) {
+      const int flags = number < 0 ? -1 : fcntl(number, F_GETFL);
+      if (flags >= 0 && (flags & O_PATH) != 0) close(number);
     }
   }
 
+  void keep_for_good() { held_.fill(-1); }
+
  private:
-  std::array<Descriptor, STDERR_FILENO + 1> held_{Descriptor(), Descriptor(), Descriptor()};
+  std::array<int, STDERR_FILENO + 1> held_{-1, -1, -1};
 };
 
 // Calls a system call that returns a descriptor. Another thread may free a standard number meanwhile.

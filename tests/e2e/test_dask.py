@@ -174,6 +174,7 @@ def last_tasks_mib(monkeypatch: pytest.MonkeyPatch, tasks: list[tuple[list[int],
         (([1], 16, 1), ([2], 16, 8), 32),  # on a worker that is also slow
         (([1], 16, 1), ([1], 16, 4), 16),  # only the worker is slow
         (([16], 1, 1), ([16], 4, 1), 16),  # the result takes no time
+        (([16], 0, 1), ([16], 1, 4), 16),  # a slow worker returns a log of its retries
     ],
 )
 def test_a_shard_that_grows_counts_as_far_as_its_task_takes_longer(

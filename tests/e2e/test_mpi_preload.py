@@ -168,22 +168,24 @@ def test_a_job_that_finalizes_has_ended_only_if_it_succeeds(bench: Bench, how: s
         assert not last["missing"]
 
 
-unseen = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Python tells nobody the status before it exits")
-
-
 @pytest.mark.parametrize(
     "failing, succeeding",
     [
         ("1 / 0", "pass"),
         ("sys.exit(1)", "with contextlib.suppress(SystemExit): sys.exit(1)"),
         ("try: sys.exit('no input')\n    finally: print()", "atexit.register(lambda: sys.exit(1)); sys.exit()"),
-        pytest.param("raise SystemExit(1)", "raise SystemExit(0)", marks=unseen),
+        ("raise SystemExit(1)", "thinks_again()"),
     ],
     ids=["traceback", "status", "text", "raise"],
 )
 def test_a_rank_that_raises_is_missing_while_the_others_go_on(bench: Bench, failing: str, succeeding: str) -> None:
     script = f"""import atexit, contextlib, sys
 from mpi4py import MPI
+def thinks_again():
+    try:
+        sys.exit(2)
+    except SystemExit as caught:
+        raise SystemExit(caught.code - 2)
 if MPI.COMM_WORLD.rank == 2:
     {failing}
 if MPI.COMM_WORLD.rank == 1:

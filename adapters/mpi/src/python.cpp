@@ -3,35 +3,35 @@
 #include <csignal>
 #include <cstdint>
 #include <memory>
-#include <utility>
 
 // Of Python's stable ABI. They are null in any other process.
 extern "C" {
 struct PyObject;
 struct PyMethodDef {
   const char* name;
-  PyObject* (*function)(PyObject*, PyObject*, PyObject*);
+  PyObject* (*function)(PyObject*, PyObject*);
   int flags;
   const char* doc;
 };
 [[gnu::weak]] int Py_IsInitialized();
 [[gnu::weak]] int Py_AddPendingCall(int (*)(void*), void*);
-[[gnu::weak]] void Py_IncRef(PyObject*);
 [[gnu::weak]] void Py_DecRef(PyObject*);
 [[gnu::weak]] PyObject* Py_BuildValue(const char*, ...);
 [[gnu::weak]] void PyErr_Clear();
+[[gnu::weak]] void PyErr_Fetch(PyObject**, PyObject**, PyObject**);
+[[gnu::weak]] void PyErr_NormalizeException(PyObject**, PyObject**, PyObject**);
+[[gnu::weak]] void PyErr_Restore(PyObject*, PyObject*, PyObject*);
 [[gnu::weak]] PyObject* PyCFunction_NewEx(PyMethodDef*, PyObject*, PyObject*);
 [[gnu::weak]] PyObject* PyEval_GetFrame();
 [[gnu::weak]] PyObject* PyImport_ImportModule(const char*);
-[[gnu::weak]] PyObject* PyObject_Call(PyObject*, PyObject*, PyObject*);
+[[gnu::weak]] int PyMapping_SetItemString(PyObject*, const char*, PyObject*);
+[[gnu::weak]] PyObject* PyObject_CallObject(PyObject*, PyObject*);
 [[gnu::weak]] PyObject* PyObject_CallMethod(PyObject*, const char*, const char*, ...);
 [[gnu::weak]] PyObject* PyObject_GetAttrString(PyObject*, const char*);
 [[gnu::weak]] PyObject* PyObject_Type(PyObject*);
-[[gnu::weak]] PyObject* PySequence_GetItem(PyObject*, std::intptr_t);
 [[gnu::weak]] PyObject* PySys_GetObject(const char*);
 [[gnu::weak]] int PySys_SetObject(const char*, PyObject*);
-[[gnu::weak]] PyObject* PyTuple_GetItem(PyObject*, std::intptr_t);
-[[gnu::weak]] int PyUnicode_CompareWithASCIIString(PyObject*, const char*);
+[[gnu::weak]] void PyType_Modified(PyObject*);
 // NOLINTBEGIN(google-runtime-int)
 [[gnu::weak]] long PyLong_AsLong(PyObject*);
 [[gnu::weak]] unsigned long PyType_GetFlags(PyObject*);
@@ -41,86 +41,93 @@ struct PyMethodDef {
 namespace holdup::mpi {
 namespace {
 
-constexpr int kTakesAnyArguments = 3;
-constexpr std::uint64_t kIsInteger = 1U << 24U;  // a flag of types
-constexpr std::int64_t kNowhere = -1, kStatusBits = 0xFF, kTerminatedStatus = 128 + SIGTERM;
+constexpr int kTakesArguments = 1, kTakesNoArguments = 4, kTakesOneArgument = 8;
+constexpr std::uint64_t kIsInteger = 1U << 24U, kIsText = 1U << 28U;  // flags of types
+constexpr std::int64_t kStatusBits = 0xFF, kTerminatedStatus = 128 + SIGTERM;
 
 using Object = std::unique_ptr<PyObject, decltype([](PyObject* object) { Py_DecRef(object); })>;
 
 // Python's lock guards these.
-PyObject *own_exit = nullptr, *main_frame = nullptr;
-std::int64_t failing_exit_at = kNowhere;  // the main frame's instruction during the latest `sys.exit`, if that failed
+PyObject* own_code = nullptr;  // the descriptor that `SystemExit.code` was
+PyObject* own_exit = nullptr;
 bool has_raised = false;
 
-Object held(PyObject* borrowed) {
-  Py_IncRef(borrowed);
-  return Object(borrowed);
-}
-
+// Both pass on the null of a step that has failed.
 Object attribute(const Object& object, const char* name) {
   return Object(object ? PyObject_GetAttrString(object.get(), name) : nullptr);
 }
 
-Object item(const Object& sequence, std::int64_t place) {
-  return Object(sequence && place != kNowhere ? PySequence_GetItem(sequence.get(), place) : nullptr);
+template <class... Arguments>
+Object call(const Object& object, const char* method, const char* format, Arguments... arguments) {
+  return Object(object ? PyObject_CallMethod(object.get(), method, format, arguments...) : nullptr);
 }
 
-std::int64_t number(const Object& object) { return object ? PyLong_AsLong(object.get()) : kNowhere; }
-
-bool is_nothing(const Object& object) { return !object || object == Object(Py_BuildValue("")); }
-
-Object outermost_frame() {
-  Object frame = held(PyEval_GetFrame());
-  for (Object caller; !is_nothing(caller = attribute(frame, "f_back"));) frame = std::move(caller);
-  return frame;
+bool is_of(PyObject* object, std::uint64_t kinds) {
+  return object != nullptr && (PyType_GetFlags(Object(PyObject_Type(object)).get()) & kinds) != 0;
 }
 
-bool is_failure(const Object& code) {
-  if (is_nothing(code)) return false;
-  if ((PyType_GetFlags(Object(PyObject_Type(code.get())).get()) & kIsInteger) == 0) return true;
-  const std::int64_t status = number(code) & kStatusBits;
+bool is_failure(PyObject* code) {
+  if (code == Object(Py_BuildValue("")).get()) return false;
+  if (!is_of(code, kIsInteger)) return true;
+  const std::int64_t status = PyLong_AsLong(code) & kStatusBits;
+  PyErr_Clear();
   return status != 0 && status != kTerminatedStatus;
 }
 
-// In place of `sys.exit`. A call on another thread, or in an exit handler, sets no status.
-PyObject* note_status(PyObject* /*self*/, PyObject* arguments, PyObject* keywords) {
-  if (const Object frame = outermost_frame(); frame.get() == main_frame) {
-    const std::int64_t instruction = number(attribute(frame, "f_lasti"));
-    failing_exit_at = is_failure(held(PyTuple_GetItem(arguments, 0))) ? instruction : kNowhere;
-  }
-  PyErr_Clear();
-  return PyObject_Call(own_exit, arguments, keywords);
+// Only the interpreter reads an exit's code while no Python code runs, and it does so to exit with it.
+PyObject* read_code(PyObject* /*self*/, PyObject* exit) {
+  PyObject* const code = PyObject_CallMethod(own_code, "__get__", "(O)", exit);
+  if (code != nullptr && PyEval_GetFrame() == nullptr) has_raised = is_failure(code);
+  return code;
 }
 
-// A program that caught the exit has gone on. Otherwise it has stopped where it was, or at the end of a `finally`.
-bool was_ended_by_failing_exit(const Object& frame) {
-  if (failing_exit_at == kNowhere) return false;
-  const std::int64_t last = number(attribute(frame, "f_lasti"));
-  if (last == failing_exit_at) return true;
-  const std::int64_t operation = number(item(attribute(attribute(frame, "f_code"), "co_code"), last));
-  const Object name = item(attribute(Object(PyImport_ImportModule("opcode")), "opname"), operation);
-  return name && PyUnicode_CompareWithASCIIString(name.get(), "RERAISE") == 0;
+// Python has no hook for a `SystemExit` that nothing caught. So its attribute `code` becomes a property, which reads
+// and writes the same field. Only the collector hands out a built-in type's own dictionary.
+void watch_exit_codes() {
+  static PyMethodDef reader{"code", read_code, kTakesOneArgument, nullptr};
+  const Object builtins(PyImport_ImportModule("builtins")), type = attribute(builtins, "SystemExit");
+  Object code = attribute(type, "code");
+  const Object property = call(builtins, "property", "NNN", PyCFunction_NewEx(&reader, nullptr, nullptr),
+                               attribute(code, "__set__").release(), attribute(code, "__delete__").release());
+  if (!property) return;
+  const Object held =
+      call(Object(PyImport_ImportModule("gc")), "get_referents", "N", attribute(type, "__dict__").release());
+  const Object dictionary = call(held, "pop", "");
+  own_code = code.release();
+  if (dictionary && PyMapping_SetItemString(dictionary.get(), "code", property.get()) == 0) PyType_Modified(type.get());
 }
 
-// An exception that nothing caught is left in `sys.last_value`. At a prompt, it has ended nothing.
-PyObject* note_exit(PyObject* /*self*/, PyObject* /*arguments*/, PyObject* /*keywords*/) {
-  const Object frame(std::exchange(main_frame, nullptr));
-  has_raised = PySys_GetObject("ps1") == nullptr &&
-               (PySys_GetObject("last_value") != nullptr || was_ended_by_failing_exit(frame));
-  PyErr_Clear();
+// Before Python 3.12, `sys.exit` makes no exception unless something catches it. For a number or a text, making one
+// changes nothing else.
+PyObject* exit_with_exception(PyObject* /*self*/, PyObject* arguments) {
+  if (PyObject* const result = PyObject_CallObject(own_exit, arguments)) return result;
+  PyObject *type = nullptr, *value = nullptr, *traceback = nullptr;
+  PyErr_Fetch(&type, &value, &traceback);
+  if (is_of(value, kIsInteger | kIsText)) PyErr_NormalizeException(&type, &value, &traceback);
+  PyErr_Restore(type, value, traceback);
+  return nullptr;
+}
+
+void wrap_exit() {
+  static PyMethodDef method{"exit", exit_with_exception, kTakesArguments, "exit(status=None, /)\n--\n\n"};
+  const Object wrapper(PyCFunction_NewEx(&method, nullptr, Object(Py_BuildValue("s", "sys")).get()));
+  own_exit = attribute(Object(PyImport_ImportModule("sys")), "exit").release();
+  if (own_exit != nullptr && wrapper) PySys_SetObject("exit", wrapper.get());
+}
+
+// Any other exception that nothing caught is left in `sys.last_value`. At a prompt, it has ended nothing.
+PyObject* note_exit(PyObject* /*self*/, PyObject* /*arguments*/) {
+  has_raised |= PySys_GetObject("last_value") != nullptr && PySys_GetObject("ps1") == nullptr;
   return Py_BuildValue("");
 }
 
 int hook_exits(void* /*unused*/) {
-  static PyMethodDef at_exit{"holdup_note_exit", note_exit, kTakesAnyArguments, nullptr};
-  static PyMethodDef exit{"exit", note_status, kTakesAnyArguments, "exit(status=None, /)\n--\n\n"};
-  const Object module(PyImport_ImportModule("atexit")), handler(PyCFunction_NewEx(&at_exit, nullptr, nullptr));
-  if (module && handler && Object(PyObject_CallMethod(module.get(), "register", "O", handler.get()))) {
-    main_frame = outermost_frame().release();
-    own_exit = held(PySys_GetObject("exit")).release();
-    const Object replacement(PyCFunction_NewEx(&exit, nullptr, Object(Py_BuildValue("s", "sys")).get()));
-    if (own_exit != nullptr && replacement) PySys_SetObject("exit", replacement.get());
-  }
+  static PyMethodDef method{"holdup_note_exit", note_exit, kTakesNoArguments, nullptr};
+  call(Object(PyImport_ImportModule("atexit")), "register", "N", PyCFunction_NewEx(&method, nullptr, nullptr));
+  PyErr_Clear();
+  watch_exit_codes();
+  PyErr_Clear();
+  wrap_exit();
   PyErr_Clear();
   return 0;
 }

@@ -4,7 +4,7 @@
 
 namespace holdup::mpi {
 
-// In a process that runs Python, wraps `sys.exit`, and has an `atexit` function note how the program ended.
+// In a process that runs Python, watches for an exception or an exit that ends the program in failure.
 void watch_python();
 bool python_has_raised();
 

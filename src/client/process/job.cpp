@@ -10,6 +10,7 @@
 #include "base/error.hpp"
 #include "base/fork_gate.hpp"
 #include "base/limits.hpp"
+#include "base/standard_streams.hpp"
 #include "client/process/blocked_signals.hpp"
 #include "client/process/standby.hpp"
 #include "client/vitals/neighbours.hpp"
@@ -87,6 +88,8 @@ Job* Job::open_checked(const holdup_options& options) try {
   watch_forks_first();
   const ForkPutOff put_off;
   const fork_gate::Inside inside;
+  // Otherwise the job's thread would borrow those numbers, just when the program may be putting its log there.
+  StandardStreamsReserved().keep_for_good();
   const std::shared_ptr<Job> job(new Job(options, credentials_of(options)), [](Job* done) {
     const fork_gate::Inside destroying;
     forget_job(*done);

@@ -117,7 +117,7 @@ void print_to_closed_streams(bool closes_them_late) {
       taken += static_cast<int>(fcntl(stream, F_GETFD) >= 0);
     }
   }
-  std::printf("printed %d, mostly free %d\n", printed, static_cast<int>(taken < 100));
+  std::printf("printed %d, left free %d\n", printed, static_cast<int>(closes_them_late && taken < 100));
   work_for_ever(worker);
 }
 

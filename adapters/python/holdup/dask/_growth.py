@@ -10,6 +10,7 @@ from dataclasses import dataclass
 
 _STEADY_AFTER, _STEADY_WITHIN = 4, 1.25
 _LEAST_BYTES = 1024
+_LEAST_DATA_BYTES = 32 * 1024  # a smaller result is no shard, and may grow by a slow worker's log
 _MOST_OPERATORS = 4096
 
 
@@ -32,6 +33,8 @@ class _Usual:
             self.seconds = (self.seconds + seconds) / 2
             return 0
         factors = [part / before for part, before in zip(parts, self.parts)]
+        if self.parts[-1] < _LEAST_DATA_BYTES:
+            factors.pop()
         if self.tasks < _STEADY_AFTER or min(factors) < 1 / _STEADY_WITHIN or seconds <= _STEADY_WITHIN * self.seconds:
             return None
         if self.grown and _are_alike(parts, self.grown[0]):  # a worker that slows down later has no more work
