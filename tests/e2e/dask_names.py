@@ -31,10 +31,11 @@ def tasks(round: int) -> dict[str, list[tuple[str, Any]]]:
         "numbered": [(f"score_{round}_{i}", score) for i in range(3)],
         "numbered, with other code": [(f"score_{round}_load", load)],
         "bare numbers": [(f"{round}.{i}", score) for i in range(3)],
-        "for each tenant": [(f"rate_{'x' * round}", score)],
+        "dated": [(f"rate_day{round}_3fa{round}", score)],
         "changing object": [(f"{Model(round)}-1f", Model(round))],
         "few stages": [(f"stage{i}-{round}", score) for i in range(3)],
-        "many stages": [(f"{'y' * i}-{round}", score) for i in range(1, 21)],
+        "many stages": [(f"step_{'y' * i}-{round}", score) for i in range(1, 21)],
+        "for each tenant": [(f"rate_{'x' * round}", score)],
     }
 
 

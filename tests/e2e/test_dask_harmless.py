@@ -39,11 +39,22 @@ def test_an_argument_with_longer_texts_counts_as_more_input(tmp_path: Path) -> N
     assert growth and growth == pytest.approx(dict.fromkeys(growth, 4), rel=0.15)
 
 
-def test_tasks_whose_keys_keep_changing_share_an_operator(tmp_path: Path) -> None:
+@pytest.fixture(scope="module")
+def operators(tmp_path_factory: pytest.TempPathFactory) -> list[dict[str, list[str]]]:
+    tmp_path = tmp_path_factory.mktemp("names")
     with Dask(conda("dask"), tmp_path / "dask", os.environ | FROM_CHECKOUT) as dask:
         dask.start("names", Path(__file__).with_name("dask_names.py"))
         assert dask.processes["names"].wait(START_S) == 0, dask.log("names")
-    earlier, last = json.loads((tmp_path / "dask/names.out").read_text())
+    return list(json.loads((tmp_path / "dask/names.out").read_text()))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tenant's name cannot be told from a stage's")
+def test_tasks_whose_keys_name_a_tenant_share_an_operator(operators: list[dict[str, list[str]]]) -> None:
+    assert operators[0]["for each tenant"] == operators[1]["for each tenant"]
+
+
+def test_tasks_whose_keys_keep_changing_share_an_operator(operators: list[dict[str, list[str]]]) -> None:
+    earlier, last = ({kind: ops for kind, ops in each.items() if kind != "for each tenant"} for each in operators)
     assert earlier == last and last["few stages"] == ["stage0", "stage1", "stage2"]
     assert [len(ops) for ops in last.values()] == [1, 1, 1, 1, 1, 3, 20]
     assert len({op for ops in last.values() for op in ops}) == 28

@@ -1,4 +1,4 @@
-"""Runs eleven unlike queries for each of three tenants, and then rests.  Usage: tenants.py DIRECTORY"""
+"""Runs thirteen unlike queries for each of three tenants, and then rests.  Usage: tenants.py DIRECTORY"""
 
 import sys
 import time
@@ -20,6 +20,7 @@ for table, tenant in TENANTS.items():
         f"SELECT md5(concat(id, '{tenant}')) FROM range(4)",
         f"SELECT md5(concat(sku, '{tenant}')) FROM range(4) LATERAL VIEW explode(array(id)) AS sku",
         f"SELECT md5(concat(tag, '{tenant}')) FROM range(4) LATERAL VIEW explode(array(id)) AS tag",
+        *(f"SELECT md5(tag_{n}) FROM range(4) LATERAL VIEW explode(array(hex(id))) AS tag_{n}" for n in (1, 2)),
         f"SELECT id, '{tenant}' FROM range(4)",
         f"SELECT id FROM range(4) WHERE hex(id) = '{tenant}'",
         f"SELECT id FROM range(4) WHERE hex(id) IN ({words})",

@@ -21,14 +21,14 @@ from types import FunctionType, GetSetDescriptorType, MethodType
 from typing import Any
 
 _PLAIN = re.compile(r"[^\W\d][\w-]*")
-_LATER_WORDS = re.compile(r"(?<=[^_])[\d_-].*")
+_NUMBER = re.compile(r"(?<![^\W_])(?=[a-f]*\d)[\da-f]+(?![^\W_])|\d+")  # a whole word may be hexadecimal
 _LIBRARIES = frozenset({"dask", "distributed", "toolz", "cytoolz", "numpy", "pandas"})
 _MOST_PARTS, _WIDEST = 2000, 200
 _MOST_PREFIXES, _MOST_IN_FAMILY = 4096, 8
 
 
 class Names:
-    """Prefixes that begin with the same word and run the same code are a family. A large family is one operator."""
+    """Prefixes that differ only in numbers and run the same code are a family. A large family is one operator."""
 
     def __init__(self) -> None:
         self._names: dict[tuple[str, type], str] = {}
@@ -56,8 +56,8 @@ class Names:
         authors = [] if is_the_jobs else list(filter(_writes_its_own_text, nameless))
         code = [*(each.__name__ for each in authors + nameless), *names, "task"]
         if not authors and _PLAIN.fullmatch(prefix):
-            word = _LATER_WORDS.sub("", prefix)
-            return f"{word}* ({code[0]})" if self._is_large((word, *sorted(set(code))), prefix) else prefix
+            shape = _NUMBER.sub("*", prefix)
+            return f"{shape} ({code[0]})" if self._is_large((shape, *sorted(set(code))), prefix) else prefix
         if self._is_large(("", *sorted(set(code))), prefix):
             return f"{code[0]} #*"
         # Stages that Dask tells apart must not be compared. One byte does that, and cannot give the text away.

@@ -21,8 +21,9 @@ final class Plans {
       + "|(?:Inner|Cross|(?:Left|Right|Full)(?:Outer|Semi|Anti))\\b|(?<= )(?:LIKE|IN(?=SET | \\()))");
   // Spark names a computed column after its expression, so that name may be a literal too.
   private static final Pattern ALIAS = Pattern.compile(" AS [^#]{0,1000}+#(\\d++)");
-  // Spark numbers the names that it makes up, such as a lambda's variables, afresh for each query.
+  // Spark numbers a lambda's variables afresh for each query, and its own columns, which begin with an underscore.
   private static final Pattern SERIAL_NUMBER = Pattern.compile("(?<=._)\\d++$");
+  private static final String LAMBDA = "lambda ";
   // A scan is named after its table, and a job may have one for each tenant or day. Its columns stand for it.
   private static final Pattern TABLE_SCAN = Pattern.compile("^(Scan \\S++|\\w+Scan) \\S.*", Pattern.DOTALL);
   private static final Pattern COLUMNS = Pattern.compile("\\[[^\\[\\]#]*+#[^\\]]*+");
@@ -51,7 +52,9 @@ final class Plans {
     for (String text : details) {
       for (Matcher word = CODE.matcher(text); word.find();) {
         if (!aliases.contains(word.group("column")) && !hasOnlyValues(text, word.end())) {
-          hash = add(hash, SERIAL_NUMBER.matcher(word.group()).replaceFirst(""));
+          final boolean madeUp =
+              word.group().startsWith("_") || text.startsWith(LAMBDA, word.start() - LAMBDA.length());
+          hash = add(hash, madeUp ? SERIAL_NUMBER.matcher(word.group()).replaceFirst("") : word.group());
         }
       }
     }
