@@ -110,7 +110,7 @@ struct Node::Impl {
     if (context.open_window() == 0) return "it cannot reach enough peers to know the time";
     if (!context.roll.own_health().accepting || context.roll.own_health().cannot_mend) return "its disk has failed";
     if (archive.stuck_on_disk() || committer.is_hung()) return "its disk does not answer";
-    if (context.roll.own_health().fails_probe) return "its disk has failed, or does not answer";
+    if (context.roll.own_health().fails_probe) return "a test write to its disk fails, or does not end";
     if (!context.roll.own_health().current || reports.mending()) return "it is catching up on reports";
     if (context.ledger().spans_end() < context.open_window()) return "too few peers can take segments";
     return repair.recovering();

@@ -25,7 +25,7 @@ def test_a_disk_that_fails_unused_is_not_healthy_until_it_works(tmp_path: Path) 
 
         wait_for(lambda: says("Healthy"), "Healthy")
         away = failed.directory.rename(tmp_path / "away")
-        wait_for(lambda: says(f"{failed.address} is not ready: its disk has failed"), "the failure to show", 20)
+        wait_for(lambda: says(f"{failed.address} is not ready: a test write"), "the failure to show", 20)
         assert not says("Healthy")
         away.rename(failed.directory)
         wait_for(lambda: says("Healthy"), "Healthy again")
