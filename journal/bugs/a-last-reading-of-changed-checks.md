@@ -10,6 +10,10 @@ A model that wrote none of these changes read every changed or removed line of `
 | `OpenBug.BatchesThatGrowByMoreRunsAreASlowStage` | Its successor has a second stage. The old job of one stage passes too, and is now `Batches.NorAreTheyInAJobOfOneStage`. |
 | `ASuccessorDoesNotHide*`, and the oracle's `Releases` and `was_lost_since` | They accept more listings, each of which the fixes of missing workers need, and fewer expiries. None accepts a `complete` report that it refused before. |
 | `Undecodable.WindowIsNotSealedAgain*` | It poisons the new fallback too. The old case is a test of its own, which demands a report. |
+| `print_to_closed_streams` | **Looser.** It no longer demands that a stream which was closed before `holdup_open` stays free, as [the library keeps a placeholder there](1120-closed-standard-streams.md). It still demands that nothing is printed. |
+| `test_tasks_whose_keys_keep_changing_*` | **Looser.** Keys that name a tenant moved to an expected failure, as that part of the fix was undone. |
+| The check after a simulated restore | It read only a peer's last record of retired reports, which later records overwrite. It now gathers all of them, which is what it was meant to do. |
+| `ThatDoubtEnds*`, `AJumpLeavesTheTime*` | Each was reversed with the fix that it tested. Their successors demand a listing and exact times. |
 | The others | They are the same or stricter. Most are expected failures that became tests. |
 
 ## Two judgements
