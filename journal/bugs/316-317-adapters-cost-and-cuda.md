@@ -22,3 +22,5 @@ A selection of the test files of `distributed` 2026.8.0 ran with and without the
 `test_as_completed_timeout_sync` wants a first result within 0.5 s, and failed once while a Flink cluster shared the cores. It then passed three times alone under the adapter, with no cluster to record to. The load is the likely cause.
 
 PyTorch's test suite could not be had in a version that the adapter knows. With one rank, the parts of `tests/data/torch/calls.py` on compilers, inputs, profiles, signals and errors gave the same with and without the adapter on 2.4, 2.8 and 2.13.
+
+[Larger parts of both suites](../engines-own-tests.md) were run later.

@@ -90,6 +90,15 @@ TEST(Replies, ThatWereAlwaysSlowForOneDoNotHideAnother) {
   EXPECT_OPEN_BUG(1003, verdict.value("kind", ""), "slow_dependency");
 }
 
+TEST(Replies, ThatAreSoSlowForOneThatItsFirstComeAfterTheUsualIsLearntAreNoFault) {
+  const auto reply = [](WorkerId id, Nanos now) {
+    if (id != 2) return ms(20);
+    return now < ms(10'000) ? 0 : ms(10'000);
+  };
+  const Json verdict = reports_with_replies(reply).back()["verdict"];
+  EXPECT_OPEN_BUG(1122, verdict.value("kind", "") == "none" || verdict.value("standing", false), true);
+}
+
 TEST(Replies, ThatWereAlwaysSlowOrAreLateForAMomentAreNoFault) {
   const auto reply = [](WorkerId, Nanos now) { return now / kSecond % 10 >= 8 ? ms(15'000) : ms(3000); };
   for (const Json& report : reports_with_replies(reply)) EXPECT_EQ(report["verdict"]["kind"], "none");
