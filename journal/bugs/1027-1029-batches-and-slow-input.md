@@ -12,6 +12,14 @@ The tester's three seeds of 1029 now count 45, 1 and 46 s of harm, in the first 
 
 **Cost.** A job whose only counted stage repeats its runs cannot be told from one that accumulates gradients, and is no longer a harm. Healthy input that ebbs by a third within minutes is `unknown` until it returns, if it has no backlog or timestamps. That befell one of 1,320 random jobs.
 
+**What the fix of 1027 broke.** A tester, a model, who had not written it, ran two more forms on a real cluster. The tester's script passes now, and both tests failed before.
+
+- A join that came to run four times in a step got all-clears, since the stage that read the input had too few records to be counted. Every counted stage must now keep its rate (`Batches.OneStageThatRepeats*`). So accumulation still pages if a step's update counts records too.
+- Beside a straggler, accumulation was not allowed for at all, and the stage took the verdict. A slower job has now lost only what its records have (`Batches.AStragglerStaysNamed*`).
+
+The tester also saw `unexplained` where all records go to one rank, and the rest have no runs. My script of that got all-clears instead, as the one rank's runs passed for larger batches.
+Neither allowance now applies while a fifth of a stage's workers have no work. The verdict is then `unexplained`, and should be `skew`. `WrongKind.ARankThatGetsAllTheRecords*` tests the first and expects the second to fail. No fix of that was tried.
+
 **Left.** Steps that become over eight times as rare still page, since ranks that loop without ever meeting must. A slide that takes hours still gets all-clears.
 
 **Wrong guesses.** The level at first lagged the usual in a job's first seconds, which made two young jobs `unknown`. Without the condition on the path, a loader that reads ahead could have excused slower steps (`Batches.RecordsThatAreReadAhead*`).

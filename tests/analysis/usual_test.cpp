@@ -287,6 +287,13 @@ TEST(Batches, NorAreTheyInAJobOfOneStage) {
   EXPECT_THAT(answers(Ranks{work, 4}.play(30), 25), ElementsAre("fine none"));
 }
 
+TEST(Batches, AStragglerStaysNamedAsTheyGrowByMoreRuns) {
+  const auto work = [](WorkerId id, Nanos now) {
+    return std::vector<Piece>(now > ms(30'000) ? 4 : 1, {"train", ms(id == 3 && now > ms(15'000) ? 60 : 40), 100});
+  };
+  EXPECT_THAT(answers(Ranks{work}.play(50), 20), ElementsAre("slower slow_worker 3"));
+}
+
 // Worker 4 reads ahead at its own pace, and only it counts records.
 TEST(Batches, RecordsThatAreReadAheadExcuseNoSlowerSteps) {
   const auto work = [](WorkerId id, Nanos now) {
@@ -302,12 +309,14 @@ TEST(Batches, RecordsThatAreReadAheadExcuseNoSlowerSteps) {
 }
 
 TEST(Batches, OneStageThatRepeatsItsRunsIsSlow) {
-  const auto work = [](WorkerId, Nanos now) {
-    std::vector<Piece> step(now > ms(15'000) ? 3 : 1, {"train", ms(100), 100});
-    step.push_back({"decode", ms(20), 100});
-    return step;
-  };
-  EXPECT_THAT(answers(Ranks{work, 4}.play(30), 20), ElementsAre("slower slow_operator train"));
+  for (const auto& [length, records] : {std::pair(ms(20), 100U), {ms(2), 2U}}) {
+    const auto work = [decode = Piece{"decode", length, records}](WorkerId, Nanos now) {
+      std::vector<Piece> step(now > ms(15'000) ? 3 : 1, {"train", ms(100), 100});
+      step.push_back(decode);
+      return step;
+    };
+    EXPECT_THAT(answers(Ranks{work, 4}.play(30), 20), ElementsAre("slower slow_operator train")) << records;
+  }
 }
 
 // Input comes for 6 s, and then only trickles for 3 s, or for good from `dry_from` on.

@@ -197,6 +197,16 @@ TEST(WrongKind, TheSlowestOfSeveralSlowCoresIsNoSlowStage) {
   EXPECT_THAT(answers(Ranks{work, 4}.play(30), 18), ElementsAre("slower slow_worker 0"));
 }
 
+TEST(WrongKind, ARankThatGetsAllTheRecordsHasASkew) {
+  const auto work = [](WorkerId id, Nanos now) {
+    if (now < kTroubleBegins) return std::vector<Piece>{{"load", ms(1)}, {"train", ms(40), 100}};
+    return id == 3 ? std::vector<Piece>{{"load", ms(1)}, {"train", ms(320), 800}} : std::vector<Piece>{{"load", ms(1)}};
+  };
+  const auto found = answers(Ranks{work}.play(40), 20);
+  EXPECT_THAT(found, Each(testing::StartsWith("slower")));
+  EXPECT_OPEN_BUG(335, found, ElementsAre("slower skew 3"));
+}
+
 // Now and then a round has one task, which takes as long as a whole round of the others.
 TEST(WrongKind, ARoundOfOneTaskAccusesNobody) {
   const Tasks many{.usual = ms(200), .counts = Tasks::Counts::last, .labels = true};

@@ -20,12 +20,28 @@ std::map<std::string, std::vector<std::int64_t>> sizes_of_runs(const Case& now) 
   return sizes;
 }
 
+bool has_batches(const Case& now, const std::string& op, const Stage& stage) {
+  return stage.counts_records && !now.is_rare(op) && !now.fillers.contains(op);
+}
+
+// Its records have gone to some of its workers, and a fifth or more of them are left with none.
+bool leaves_workers_idle(const Case& now, const Stage& stage) {
+  const auto works = [](const auto& instance) { return instance.second.load > 0; };
+  const auto is_idle = [&](const auto& instance) {
+    const Member& member = now.members.at(instance.first);
+    return !works(instance) && member.is_live() && member.is_whole();
+  };
+  const std::ptrdiff_t working = std::ranges::count_if(stage.instances, works);
+  const std::ptrdiff_t idle = std::min(std::ranges::count_if(stage.instances, is_idle), stage.usual_workers - working);
+  return working > 0 && kManyRuns * idle >= working;
+}
+
 // A stage that merges or logs has a few records in each step, whatever the batch.
 std::vector<std::string> ops_with_batches(const Case& now) {
   std::vector<std::string> ops;
   std::int64_t largest = 0;
   for (const auto& [op, stage] : now.before.stages) {
-    if (!stage.counts_records || now.is_rare(op) || now.fillers.contains(op)) continue;
+    if (!has_batches(now, op, stage)) continue;
     ops.push_back(op);
     largest = std::max(largest, stage.first_size);
   }
@@ -41,6 +57,7 @@ Ratio weight_of_a_step(const Case& now) {
   std::optional<Ratio> growth;
   for (const std::string& op : ops_with_batches(now)) {
     const Stage& stage = now.before.stages.at(op);
+    if (leaves_workers_idle(now, stage)) return kOne;
     const auto [latest, none_ended] = sizes.try_emplace(op);
     if (none_ended) {
       for (const auto& [id, instance] : stage.instances) latest->second.push_back(instance.size);
@@ -54,9 +71,10 @@ Ratio weight_of_a_step(const Case& now) {
 Ratio records_against_usual(const Case& now, const std::map<std::string, Stage>& stages) {
   Ratio least = kOne;
   Nanos on_path = 0;
-  for (const std::string& op : ops_with_batches(now)) {
-    const Stage& stage = stages.at(op);
-    if (stage.lessons < kTrustAfter || stage.usual_load() == 0) return 0;
+  // A stage with few records may be the one that reads the input, so none is left out.
+  for (const auto& [op, stage] : stages) {
+    if (!has_batches(now, op, stage)) continue;
+    if (stage.lessons < kTrustAfter || stage.usual_load() == 0 || leaves_workers_idle(now, stage)) return 0;
     least = std::min(least, ratio(quantile(Like(stage).load.values, percent(20)), stage.usual_load()));
     for (const auto& [id, instance] : stage.instances) on_path += instance.on_path;
   }

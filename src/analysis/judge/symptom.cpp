@@ -216,6 +216,12 @@ void measure_speed(const Case& now, Past& next, Symptom& symptom) {
     // Steps that have all but ceased are no larger batches, whatever the workers get through.
     if (records >= kFlatOut && times(change->factor, kNotable) <= records && change->factor >= kCollapsed)
       change = pace = Shift{.factor = records};
+    // A job that is slower too has lost only what its records have.
+    if (records < kFlatOut && times(change->factor, kGross) <= records &&
+        change->factor >= times(records, kCollapsed) && records > 0) {
+      change = Shift{records, records};
+      pace = Shift{ratio(kOne, records), ratio(kOne, records)};
+    }
     symptom.throughput = std::min(symptom.throughput.value_or(kMaxAmount), change->factor);
     load = std::max(load, change->factor);
     // Less input leaves the sources idle, and the rest less busy.
