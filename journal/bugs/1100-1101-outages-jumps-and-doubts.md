@@ -1,4 +1,4 @@
-# 1100 to 1110: an outage that aged a source, and doubts that never ended
+# 1100 to 1112: an outage that aged a source, and doubts that never ended
 
 The tester is a model.
 
@@ -10,6 +10,7 @@ The tester is a model.
 | 1106 | a tester | After the date stepped back, a process that was dismissed as stopped was accused. | The dismissal was dated in an acknowledged window, and so was never stated. | Vouches and dismissals are dated no earlier than the first window that is not acknowledged. | `Stating.ADismissalIsStatedThough*` |
 | 1107 | a tester | After a restore, a process that had joined since the backup was never under `missed`. | Its events had all been acknowledged, so it said that it lacked nothing. | A running worker of a source that the table does not know was missed from its first window, if its source tells of no loss. | `Attend.AndOneOfASourceThatARestoreHasLost` |
 | 1108 | a tester | A coordinator got SIGTERM while its successor stalled. A later cut of their process gave `complete` reports. | A stop releases every vouch that its window does not state, whoever made it, and a dismissal was final. | A released vouch stands again once a later window states it so. | `Attend.AVouchThatAnothersStopReleased*` |
+| 1109 | a tester | A coordinator died late in a long outage, and its unheard process was unlisted 6 s later. | The fix of 1100 left out vouches, which ended 60 s after they were last stated. | An unanswered vouch counts the windows of outages apart. | `Coordinated.NorDoesALongOutageInWhichItDies` |
 
 **Cost.** A process that dies early in an outage is listed through the outage, and for 50 windows more.
 
@@ -29,7 +30,10 @@ Listing them would give 60 more reports to every job whose processes are killed 
 
 **What is left of 1101.** A vouch that was made before `coordinate` is not recognised, so a jump forward puts it in doubt for 60 s.
 
-**1109 is open.** A tester found that the fix of 1100 leaves out vouches. A silent coordinator's vouch ends 60 s after it was last stated, outage or not, so an unheard process can be unlisted soon after the coordinator's death.
-Moving that time through the outage would also change which process the vouch is matched with, so it needs a count of its own, which was not built. `Coordinated.NorDoesALongOutageInWhichItDies` is the expected failure.
-
 **1110 is open.** In `simulate --elastic 7032`, a block is listed as `replaced` while coordinators restart several times a second, and the oracle sees no cause. It failed before these fixes too, and was not traced. `sim_open_1110_needless_doubt` is the expected failure.
+
+**1111 is open.** A tester stepped the peers' date back by 300 s and put it right. A source does not move its next watermark back, but moves it forward by the whole step, so its workers are `silent` for that long. `Stating.AJumpThatIsUndone*` is the expected failure; no fix was tried.
+The fix of 1101 had done the same to vouches, which left a process unlisted. They now never move past the present (`Stating.AVouchNeverMovesIntoTheFuture`, which was not run without that).
+
+**1112 is open.** A tester found that a moved vouch misses a process that left before its new time, which is then listed and can be accused. Keeping the old match is what gave the false `complete` above, so a fix must know which times were stale.
+`Attend.NorIsItOwedIfItsProcessHadFinished` is the expected failure.

@@ -38,6 +38,10 @@ void tidy_table(RollCall& call) {
   }
   for (const auto& [i, vouching] : call.vouchings) {
     vouching.store(call.runs()[i], i == call.analysed_run);
+    // The coordinator may have run through an outage, and died since.
+    for (auto& [first, each] : call.runs()[i].vouches) {
+      if (call.fenced.belated && each.orphaned_at != 0 && !each.answered) each.outages += kWindowLength;
+    }
     close_accounts(call.runs()[i], call.turnouts.at(i), !call.result.table.has_sources());
   }
   std::rotate(call.runs().begin(), call.runs().begin() + static_cast<std::ptrdiff_t>(call.analysed_run),

@@ -107,7 +107,7 @@ void Vouching::learn(const cluster::Run& run, const cluster::Turnout& turnout) {
     if (!each.vouch.is_dismissed() && each.written_off)
       each.written_off = fresh.written_off;  // its coordinator is back
     if (vouch.is_dismissed()) each.vouch = vouch;
-    each.orphaned_at = 0;
+    each.orphaned_at = each.outages = 0;
   }
   for (const wire::Vouch& vouch : turnout.hindsight.vouches) {
     Vouched& each = known.try_emplace(identity(vouch), Vouched{vouch}, false).first->second.first;
@@ -286,7 +286,8 @@ bool Vouching::is_leaving(Handle handle, WorkerId worker) const {
 
 bool Vouching::ends(const Vouched& vouched) const {
   const wire::Vouch* dismissed = dismissal_of(vouched);
-  if (dismissed == nullptr) return vouched.orphaned_at != 0 && vouched.orphaned_at + wire::kVouchRemembered <= close_;
+  if (dismissed == nullptr)
+    return vouched.orphaned_at != 0 && vouched.orphaned_at + wire::kVouchRemembered + vouched.outages <= close_;
   // A lost process is not named any longer by a number that has come to mean another.
   const auto block_and_time = [](const Vouched& each) { return std::pair(each.vouch.first, each.vouch.began); };
   const auto later = std::ranges::lower_bound(all_, std::pair(dismissed->first, close_), {}, block_and_time);

@@ -1,6 +1,7 @@
 // Each rule of attendance.hpp and precedence.hpp, in the shortest story that needs it.
 #include <gmock/gmock.h>
 
+#include "analysis/open_bugs.hpp"
 #include "assembler/bare_attendance.hpp"
 #include "assembler/scripted_source.hpp"
 
@@ -284,6 +285,19 @@ TEST_F(Attend, AVouchThatAClocksJumpHasMovedIsNotInDoubt) {
     };
   }
   EXPECT_TRUE(is_complete(9));
+}
+
+TEST_F(Attend, NorIsItOwedIfItsProcessHadFinished) {
+  add({}, {{0}});
+  add({}, {{20, 5, 25}}, 25);
+  for (int window = 0; window <= 9; ++window) {
+    const int step = window < 5 ? 0 : 40;
+    tampers[window] = [step](FencedWindow& fenced) {
+      fenced.statements.front().vouches = {
+          {.first = 20, .count = 10, .began = time_at(4 + step), .serial = 1, .coordinated_from = time_at(1 + step)}};
+    };
+  }
+  EXPECT_OPEN_BUG(1112, at(9).spec.silent, IsEmpty());
 }
 
 TEST_F(Attend, AVouchThatAnothersStopReleasedStandsOnceItIsStatedAgain) {

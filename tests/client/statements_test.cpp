@@ -1,4 +1,5 @@
 // What a courier states about its lives and segments, and when.
+#include "analysis/open_bugs.hpp"
 #include "client/courier_scene.hpp"
 #include "segment/incarnation.hpp"
 
@@ -371,8 +372,28 @@ TEST_F(Stating, AJumpMovesEveryVouchForwardAndNoneThatPeersKnowBack) {
   courier->vouches().vouch(20, 10, ahead);
   courier->restamp(-600, {});
   EXPECT_EQ(stated_times(), std::pair(known, now()));
+  const Nanos stale = now();
+  world.run_for(6 * kSecond);
   courier->restamp(50, {});
-  EXPECT_EQ(stated_times(), std::pair(known + 5 * kSecond, now() + 5 * kSecond));
+  EXPECT_EQ(stated_times(), std::pair(known + 5 * kSecond, stale + 5 * kSecond));
+}
+
+TEST_F(Stating, AVouchNeverMovesIntoTheFuture) {
+  open(0);
+  courier->vouches().vouch(10, 10, now());
+  keep_up(25);
+  for (const SliceId slices : {-3000, 3000}) courier->restamp(slices, {});
+  Statement statement;
+  courier->vouches().state(statement);
+  EXPECT_LT(statement.vouches.at(0).began, now() + kSliceLength);
+}
+
+TEST_F(Stating, AJumpThatIsUndoneLeavesTheWatermarksOnTime) {
+  end(open(0));
+  keep_up(25);
+  for (const SliceId slices : {-3000, 3000}) courier->restamp(slices, {});
+  keep_up(50);
+  EXPECT_OPEN_BUG(1111, watermarked(), testing::Contains(5));
 }
 
 TEST_F(Stating, ADismissalIsStatedThoughTheClockHasJumpedBack) {

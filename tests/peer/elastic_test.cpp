@@ -342,7 +342,7 @@ TEST_F(Coordinated, NorDoesALongOutageInWhichItDies) {
   kill(driver);
   at(75.5);
   start_peers();
-  EXPECT_OPEN_BUG(1109, report(80).lists(20), testing::IsTrue());
+  for (const int window : {70, 80}) EXPECT_TRUE(report(window).lists(20)) << window;
 }
 
 TEST_F(Coordinated, NorDoesANewRun) {

@@ -127,7 +127,7 @@ bool Courier::restamp(SliceId slices, std::vector<Blob> more) {
       for (const Parcel& parcel : lot.parcels) source.recount(parcel.header);
     }
   }
-  vouches().move_by(slices * kSliceLength);
+  vouches().move_by(slices * kSliceLength, locator_.present());
   registrar_.disregard_replies();
   return unsent;
 }

@@ -55,19 +55,21 @@ void Vouches::note_acknowledged(WindowId window) {
 }
 
 // After a pause, even an acknowledged vouch may have a time that is too early, so all that stand move forward, and
-// peers match them afresh. Nothing moves back into a window that is acknowledged.
-void Vouches::move_by(Nanos step) {
-  const auto move = [this, step](Nanos& time) {
-    if (time != 0) time = std::max(time + step, std::min(time, acknowledged_until_));
+// peers match them afresh. Nothing moves back into a window that is acknowledged, or forward past the present.
+void Vouches::move_by(Nanos step, Nanos present) {
+  const auto step_for = [&](Nanos time) { return std::min(step, std::max<Nanos>(present - time, 0)); };
+  const auto move = [this](Nanos& time, Nanos by) {
+    if (time != 0) time = std::max(time + by, std::min(time, acknowledged_until_));
   };
-  move(sure_from_);
+  move(sure_from_, step_for(sure_from_));
   if (untracked_) {
-    move(untracked_->from);
-    move(untracked_->until);
+    move(untracked_->from, step_for(untracked_->from));
+    move(untracked_->until, step_for(untracked_->until));
   }
   const auto shift = [&](wire::Vouch& vouch) {
     if (vouch.is_dismissed() && vouch.until < acknowledged_until_) return;
-    for (Nanos* time : {&vouch.began, &vouch.until, &vouch.coordinated_from}) move(*time);
+    move(vouch.coordinated_from, step_for(vouch.began));
+    for (Nanos* time : {&vouch.began, &vouch.until}) move(*time, step_for(*time));
   };
   for (auto& [first, vouch] : standing_) shift(vouch);
   std::ranges::for_each(dismissed_, shift);

@@ -26,7 +26,7 @@ class Vouches {
   void state(wire::Statement& statement) const;
   void note_acknowledged(WindowId window);
   // The clock has jumped.
-  void move_by(Nanos step);
+  void move_by(Nanos step, Nanos present);
 
  private:
   bool coordinating_ = false;
