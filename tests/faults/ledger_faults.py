@@ -31,9 +31,7 @@ def demand_refusal(bed: Bed, numbers: Sequence[int], seconds: float) -> None:
     assert all(refuses_the_ledger(bed, number) for number in numbers), "a peer took the ledger after all"
 
 
-@scenario(SAFE)
-def every_ledger_older_than_the_reports(bed: Bed) -> None:
-    """Only the ledger is restored from backups. Its refusal must cost nothing once the right one is back."""
+def restore_only_the_ledger(bed: Bed) -> None:
     for number in FOUNDERS:
         bed.back_up(number)
     bed.go_on()
@@ -41,8 +39,26 @@ def every_ledger_older_than_the_reports(bed: Bed) -> None:
     for peer in bed.peers:
         (peer.directory / "ledger").rename(f"{peer.directory}.old/right")
         shutil.move(f"{peer.directory}.old/ledger", peer.directory)
+
+
+@scenario(SAFE)
+def every_ledger_copied_back_beside_later_reports(bed: Bed) -> None:
+    """The members can tell that they are copies, so the job goes on from the last report that a peer has."""
+    restore_only_the_ledger(bed)
     bed.start(*FOUNDERS)
-    demand_refusal(bed, FOUNDERS, 10)
+    bed.wait_ready()
+    bed.go_on()
+
+
+@scenario(SAFE)
+def every_ledger_older_than_the_reports(bed: Bed) -> None:
+    """It is restored as from disk images. Neither that nor putting the right one back may cost a report."""
+    restore_only_the_ledger(bed)
+    for peer in bed.peers:
+        (peer.directory / "ledger/origin").unlink()
+    bed.start(*FOUNDERS)
+    bed.wait_ready()
+    bed.go_on(10)
     bed.kill(*FOUNDERS)
     for peer in bed.peers:
         shutil.rmtree(peer.directory / "ledger")
