@@ -32,7 +32,8 @@ Listing them would give 60 more reports to every job whose processes are killed 
 
 **1110 is open.** In `simulate --elastic 7032`, a block is listed as `replaced` while coordinators restart several times a second, and the oracle sees no cause. It failed before these fixes too, and was not traced. `sim_open_1110_needless_doubt` is the expected failure.
 
-**1111 is open.** A tester stepped the peers' date back by 300 s and put it right. A source does not move its next watermark back, but moves it forward by the whole step, so its workers are `silent` for that long. `Stating.AJumpThatIsUndone*` is the expected failure; no fix was tried.
+**1111.** A tester stepped the peers' date back by 300 s and put it right. A source does not move its next watermark back, but it moved it forward by the whole step, so its workers were `silent` for that long.
+A jump forward now counts from the window that the clock is in. `Stating.AJumpThatIsUndone*` was the expected failure, and the tester's script passes. No new tester has run it.
 The fix of 1101 had done the same to vouches, which left a process unlisted. They now never move past the present (`Stating.AVouchNeverMovesIntoTheFuture`, which was not run without that).
 
 **1112 is open.** A tester found that a moved vouch misses a process that left before its new time, which is then listed and can be accused. Keeping the old match is what gave the false `complete` above, so a fix must know which times were stale.

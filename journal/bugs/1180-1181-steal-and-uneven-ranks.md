@@ -22,3 +22,4 @@ Capping every worker's steal would also have lowered that of the culprit's idle 
 
 **Fix.** With no finding, the summary compares each step's slowest rank with that step's median, and the quickest rank with the median. It then says what it saw, and names no culprit, as a profile cannot tell one.
 The test is `Profiles.RanksThatAreSlowInTurnOrTogetherGetNoAllClear`. The summaries of the three public profiles are unchanged.
+My first fix changed only the closing sentence, which the JSON does not have. A second tester found that, and it is a note now.

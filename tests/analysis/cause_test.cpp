@@ -1,6 +1,7 @@
 // Why a culprit is slow, by its vital signs, and whether a restart helps.
 #include <gmock/gmock.h>
 
+#include "analysis/open_bugs.hpp"
 #include "analysis/scatterer.hpp"
 
 namespace holdup::analysis {

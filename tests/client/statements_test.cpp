@@ -1,5 +1,4 @@
 // What a courier states about its lives and segments, and when.
-#include "analysis/open_bugs.hpp"
 #include "client/courier_scene.hpp"
 #include "segment/incarnation.hpp"
 
@@ -393,7 +392,7 @@ TEST_F(Stating, AJumpThatIsUndoneLeavesTheWatermarksOnTime) {
   keep_up(25);
   for (const SliceId slices : {-3000, 3000}) courier->restamp(slices, {});
   keep_up(50);
-  EXPECT_OPEN_BUG(1111, watermarked(), testing::Contains(5));
+  EXPECT_THAT(watermarked(), testing::Contains(5));
 }
 
 TEST_F(Stating, ADismissalIsStatedThoughTheClockHasJumpedBack) {

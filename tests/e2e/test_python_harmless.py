@@ -27,6 +27,20 @@ def test_output_files_and_status_are_the_same(shared_cluster: Cluster, tmp_path:
     assert_fails_alike(shared_cluster, "ordinary-python", command, tmp_path, FROM_CHECKOUT)
 
 
+def test_the_sampler_takes_no_signal_that_the_job_has_blocked() -> None:
+    program = """
+import holdup, os, signal, sys, time
+with holdup.Job("blocking", 1, cluster=sys.argv[1], quiet=True) as job, job.worker(0) as worker:
+    worker.sample_stacks()
+    print(len(signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])))
+    os.kill(os.getpid(), signal.SIGUSR1)
+    time.sleep(0.3)
+    print(signal.sigwait([signal.SIGUSR1]).name)
+"""
+    command = [sys.executable, "-c", program, f"127.0.0.1:{free_ports(1)}"]
+    assert subprocess.check_output(command, env=os.environ | FROM_CHECKOUT, timeout=60) == b"0\nSIGUSR1\n"
+
+
 def test_a_stack_leaves_the_jobs_collector_nothing_to_find() -> None:
     program = """
 import gc, holdup, sys

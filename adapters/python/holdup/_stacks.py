@@ -7,6 +7,7 @@ import functools
 import gc
 import os
 import random
+import signal
 import sys
 import threading
 import time
@@ -101,8 +102,16 @@ def stacks_of(threads: Iterable[threading.Thread]) -> list[Stack]:
 
 
 def start_unlisted(function: Callable[[], object]) -> None:
-    """On a daemon thread that `threading` does not list, since a job may join all that it does."""
-    _thread.start_new_thread(function, ())
+    """On a daemon thread that `threading` does not list, since a job may join all that it does.
+
+    The thread starts with all signals blocked, or it would take those that the job has blocked.
+    """
+    blocked = signal.pthread_sigmask(signal.SIG_BLOCK, ())
+    try:
+        signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+        _thread.start_new_thread(function, ())
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, blocked)
 
 
 class Sampler:

@@ -315,8 +315,11 @@ void Source::move_by(SliceId slices, WindowId sent_before) {
   }
   unsettled_.clear();
   watermarks_.clear();
+  // A jump back may have left the next window ahead of the clock, and a jump forward makes that up first.
+  const WindowId on_time = cut_before_ == 0 ? next_ : std::min(next_, window_of(cut_before_));
+  const WindowId moved_next = slices > 0 ? std::max(next_, moved(on_time)) : moved(next_);
   next_ = any_closed_ || slices_.empty()
-              ? std::max(moved(next_), std::min(std::max(next_, previewed_before_), sent_before))
+              ? std::max(moved_next, std::min(std::max(next_, previewed_before_), sent_before))
               : window_of(slices_.begin()->first);
   cut_before_ = cut_before_ == 0 ? 0 : cut_before_ + slices;
   if (last_) last_ = std::max({moved(*last_), next_, slices_.empty() ? 0 : window_of(slices_.rbegin()->first)});

@@ -160,17 +160,17 @@ class RankSummary {
     const Nanos in_turn = std::min(std::reduce(overruns.begin(), overruns.end()), usual_.waiting);
     const RankTotals& quickest = *std::ranges::min_element(ranks_, {}, &RankTotals::work);
     const Nanos spare = std::min(usual_work_ - quickest.work(), quickest.waiting - usual_.waiting);
-    if (part_of(in_turn - one_step, length_) >= kLateShare) {
-      summary_.all_clear = fmt::format(
-          "Different ranks are late in different steps, and the others wait {} of the time "
-          "for them. Look for uneven batches, or pauses such as garbage collection.",
-          format_percent(part_of(in_turn, length_)));
-    } else if (part_of(spare, length_) >= kCommonShare) {
-      summary_.all_clear = fmt::format(
-          "Most ranks take longer than rank {}, which waits {} of the time for them. Either "
-          "it has less work, or they are all slow.",
-          quickest.profile->rank, format_percent(part_of(spare, length_)));
-    }
+    const bool are_late_in_turn = part_of(in_turn - one_step, length_) >= kLateShare;
+    if (!are_late_in_turn && part_of(spare, length_) < kCommonShare) return;
+    summary_.all_clear = "The ranks wait for each other, and no one of them is to blame.";
+    summary_.notes.push_back(
+        are_late_in_turn
+            ? fmt::format("Different ranks are late in different steps, and the others wait {} of the time "
+                          "for them. Look for uneven batches, or pauses such as garbage collection.",
+                          format_percent(part_of(in_turn, length_)))
+            : fmt::format("Most ranks take longer than rank {}, which waits {} of the time for them. "
+                          "Either it has less work, or they are all slow.",
+                          quickest.profile->rank, format_percent(part_of(spare, length_))));
   }
 
   static const char* advice_for(Phase phase) {
