@@ -12,6 +12,8 @@ Moving a descriptor afterwards is not enough, as a print to a socket that is not
 a placeholder cured the long case, a name's look-up, but 2 of 60 runs still lost their output. So the numbers that are free at `holdup_open` now keep their placeholders, and only streams that are closed later are borrowed.
 `StandardStreams.OneThatTheJobReopensWhileItIsReservedStaysOpen` failed before.
 
+The placeholder was at first the root directory. A third tester (a model) found that an embedded Python then refuses to start, as its input is a directory, so it is now `/dev/null`. Only that tester's script has shown this.
+
 **Tests.** The cases `no-streams` and `no-streams-later` of `test_a_stop_is_the_same_and_is_no_crash` failed before. The script now sees no text on the wire, and a stop.
 
 **Cost.** Each such descriptor takes three more system calls.

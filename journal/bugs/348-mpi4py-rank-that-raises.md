@@ -8,6 +8,9 @@ It was an old lead in the project's records. I reproduced it with a master and t
 
 **Test.** `test_a_rank_that_raises_is_missing_while_the_others_go_on` failed before.
 
-**Cost.** The program has one more `atexit` function. One that sets `sys.last_value` itself, as pytest does for a failing last test, seems to have failed.
+**Cost.** The program has one more `atexit` function. 
+
+**It first took any `sys.last_value` for a failure.** A tester (a model) found that pytest sets it for an expected failure too, so ranks that exited with 0 were `silent`. The Python binding had made and mended the same mistake.
+The traceback must now begin in the outermost frame. The case `kept` of the test failed before that.
 
 **Left.** A rank that calls `sys.exit(1)` still reads as ended until the others finalize.

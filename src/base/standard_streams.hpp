@@ -15,7 +15,7 @@ class StandardStreamsReserved {
  public:
   StandardStreamsReserved() {
     for (int number = 0; number <= STDERR_FILENO; ++number) {
-      if (fcntl(number, F_GETFD) < 0) held_[number] = open("/", O_PATH | O_CLOEXEC);
+      if (fcntl(number, F_GETFD) < 0) held_[number] = open("/dev/null", O_PATH | O_CLOEXEC);
     }
   }
   StandardStreamsReserved(const StandardStreamsReserved&) = delete;

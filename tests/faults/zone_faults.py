@@ -84,7 +84,7 @@ def member_removed_while_another_is_down(bed: Bed) -> None:
     bed.wait_all_healthy()
     bed.kill(0, 1)
     bed.gone.add(0)
-    bed.admin("remove", 0)
+    wait_for(lambda: not bed.try_admin("remove", 0), "the removal", PATIENCE_S)  # it is refused at first
     bed.start(1)
     lose(bed, [2, 3])
 
