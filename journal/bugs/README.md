@@ -5,53 +5,53 @@ The testers are models. The README's known issues name the expected failure of e
 
 ## The bugs of 2a8abeb7
 
-These are fixed, each as the file with its number says. Bugs from 700 on were found in the work since 2a8abeb7, and 780, 784, 801, 806, 813, 815 to 819, 821, 824 to 826, 1001, 1011, 1016, five of 1020 to 1029, and 1060 to 1065 were caused by it.
+These are fixed, each as the file with its number says. Bugs from 700 on were found in the work since 2a8abeb7, and 780, 784, 801, 806, 813, 815 to 819, 821, 824 to 826, 1001, 1011, 1016, five of 1020 to 1029, 1060 to 1065, 1120 and 1182 were caused by it. So were some of 1100 to 1112, whose file says which.
+[The last check](the-last-check-since-2a8abeb7.md) has what was run at the end, and [another file](what-the-fixes-since-2a8abeb7-cost.md) what the fixes cost.
 
 | kind | fixed |
 |---|---|
-| Stored data | 306, 401 to 411, 601 to 608, 622, 740 to 745, 815, 823 to 825, 920, 940, 1008, 1009 and 1014. So are 301, 305 and 822, except from disk images. 302 and 304 were no losses. |
-| Missing workers | 307, 310, 421 to 429, 627, 700, 816, 900 to 902, 904 to 906, 1006, 1011, 1013, 1016, 1060, and most of 309. 308 and 347 no longer show, but their seeds tell other stories now. |
-| Peers | 313, 320, 441 to 448, 621, 623, 625, 626, 720 to 722, 807, 808, 820, 941, 942, 326 with 1010, and most of 319, 321, 624, 628 and 943. So is the collapse of 449, 314 and 303, as far as 450 jobs on three cores show. |
-| Harm to the job | 315, 461 to 464, 466 to 471, 611 to 617, 760, 801, 803 to 806, 809, 817 to 819, 821, 826, 860, 1000, 1001, 1050, 1063, and most of 465. The timed script of 805 and the scenario of 860 have not passed on the final code, as no quiet cores were free. |
-| Answers | 333, 501 to 514, 516 to 518, 520, 618, 780 to 785, 802, 810, 811, 813, 814, 840, 961, 962, 966, 967, 975, 976, 978, 979, 1002 to 1005, 1012, 1020 to 1026, 1041, 1042, 1061 and 1062, and parts of 331, 332, 336, 340, 343 to 345, 348, 515 and 977. |
+| Stored data | 306, 401 to 411, 601 to 608, 622, 740 to 745, 815, 823 to 825, 920, 922, 923, 940, 1008, 1009, 1014, 1066, 1160, 1162, 1163, and most of 1015. So are 301, 305 and 822, except from disk images. 302 and 304 were no losses. |
+| Missing workers | 307, 310, 421 to 429, 627, 700, 816, 900 to 906, 1006, 1011, 1013, 1016, 1060, 1100, 1101, 1106 to 1109, 1111, and most of 309. 308 and 347 no longer show, but their seeds tell other stories now. |
+| Peers | 313, 320, 441 to 448, 621, 623, 625, 626, 720 to 722, 807, 808, 820, 941, 942, 944, 1182, 326 with 1010, and most of 319, 321, 624, 628 and 943. So is the collapse of 449, 314 and 303, as far as 450 jobs on three cores show. |
+| Harm to the job | 315, 461 to 464, 466 to 471, 611 to 617, 760, 801, 803 to 806, 809, 817 to 819, 821, 826, 860, 1000, 1001, 1050, 1063, 1184, and most of 465, 1064 and 1120. The timed script of 805 has not passed on the final code. |
+| Answers | 333, 501 to 514, 516 to 518, 520, 618, 780 to 785, 802, 810, 811, 813, 814, 840, 961, 962, 966, 967, 975, 976, 978, 979, 1004, 1005, 1012, 1020 to 1026, 1028, 1029, 1041, 1042, 1061, 1062, 1065, 1180 and 1181, and parts of 331, 332, 334 to 337, 339, 340, 343 to 345, 348, 515, 519, 977, 1002, 1003, 1027, 1040 and 1121. |
 | The page, the chart and the manual | 350 to 352, 531 to 538, and 540. |
-| Tests | 358, 362, 921, 1051, and parts of 359, 360 and 364. |
+| Tests | 358, 362, 921, 1051, 1103, and parts of 359, 360 and 364. 968 is a false alarm of a check. |
 
 These are open, the worst of each kind first.
 
 | bug | what is left |
 |---|---|
-| 309 | False `complete`: a new coordinator repeats an earlier vouch's block before it coordinates, and means another process. The statements are those of a correct failover. |
-| 1066 | [Errors of pins do not mark a disk as failed](1060-1066-what-the-late-fixes-broke.md), so an idle cluster is Healthy beside it. It has no expected failure. |
-| 903, 1064, 1065 | `missed` lacked a worker in one seed, which now tells another story. A crash just after `sigwait` reads as a stop. A Spark query with a lambda is a new stage each time. |
-| 301, 305, 822, 406 | A restore from disk images is not told from a power cut. What a peer has lent of its pin quota is forgotten if it restarts. Neither has an expected failure. |
-| 922, 923 | In one seed each, a keeper lacks reports after a restore, and a nearly full disk raises the others' floor. The seed of 923 passes now, though nothing was fixed for it, so it has no expected failure. |
-| 343, 344, 348, 960, 963, 968, 1028 | False all-clears: small or gradual losses, 344's cut in SQL and its stop under high availability, and mpi4py's `sys.exit`. By reading, three forms of 1002 to 1004 are left too. |
-| 331, 332, 334 to 342, 345, 346, 515, 519, 812, 964, 965, 977, 1027, 1029, 1040 | Wrong or late answers. No fix of 334, 335, 337, 339, 341, 342 or 346 has been tried since 2a8abeb7. Four traces miss the bar. A rank that polls beside hidden work is `unknown`, so such a job does not page. 332, 345 and 1029 have no expected failure. |
-| 465 | A SIGTERM from `pthread_kill`, or from `raise` in code that is not linked with the library, reads as a crash, which it did not in 2a8abeb7. The way that a stop is told rests on behaviour that Linux does not promise, and has run on one kernel. |
-| 1015, 924 | Drains that do not end. |
+| 309, 1105 | False `complete`. A new coordinator repeats an earlier vouch's block and means another process, which is listed for only 60 s. Or all processes fall silent after their coordinator has closed, and only some return. |
+| 301, 305, 822 | A restore from disk images is not told from a power cut. No fix has been tried, and only 822 has an expected failure. |
+| 1161, 1183 | Pins past full quotas can lack copies under Healthy. In one seed, a full disk beside a nearly full store raises the floor too far. |
+| 343, 344, 348, 960, 963, 1002, 1003, 1064, 1121 | False all-clears or clean ends: small or gradual losses, 344's cut in SQL and its stop under high availability, mpi4py's `sys.exit`, two forms of Flink's requests, one of `sigwait`, and Dask keys that name a tenant. |
+| 331, 332, 334 to 342, 345, 346, 519, 812, 964, 965, 977, 1027, 1040, 1122, 1185 | Wrong or late answers, and pages for healthy jobs. Two of 96 traces miss the bar. No fix of 1122 or 1185 has been tried, and 1185 and the rest of 1027 have no expected failure. |
+| 1102, 1104, 1110, 1112 | Processes are listed without need, after coordinators overlap or a coordinator's clock jumps. |
+| 465, 1120 | A SIGTERM from `pthread_kill`, or from `raise` in code that is not linked with the library, reads as a crash, which it did not in 2a8abeb7. The way that a stop is told rests on behaviour that Linux does not promise, and has run on one kernel. A closed standard stream looks open. |
+| 924, 1015 | Drains that do not end. |
 | 1067 | More than a slice's limit can be acknowledged. |
-| 314, 319, 321 to 325, 327 to 330, 624, 628, 943, 944 | Late reports and needless shedding. 322 to 325 and 327 to 329 have not been run again. 318 did not show. |
+| 314, 319, 321 to 325, 327 to 330, 624, 628, 943 | Late reports and needless shedding. 322 to 325 and 327 to 329 have not been run again. 318 did not show. |
 | 316, 317 | Two readings found no defect behind Spark's cost. The CUDA path has never run, as no GPU could be had. |
 | 353 to 357, 539 | The page's shape needs jobs to declare their flows. A slow export can be overtaken, and summaries are outside the disk budgets. Three of the manual's contradictions need fixes in the product. |
 | 359 | Random runs draw no upkeep during an overload and no `stop` statement. The check of needless shedding leaves out runs in which several peers fail at once (321). |
-| 360, 361, 363 to 365 | Thirty heavy fault scenarios and the soak have not been played. [Six checks are looser than they were](another-reading-of-changed-tests.md), and four of the ten old scripts have only narrower tests. |
+| 360, 361, 363 to 365 | Four of the ten old scripts have only narrower tests, and [two new tests](a-last-reading-of-changed-checks.md) were narrowed with their fixes. |
 
 Fixes for 301, 307 and 313, teams, renewal and a shorter manual had once been written on branches. Those branches were lost, with the record of their last check, so the bugs were fixed afresh.
 
-These are leads that nobody has followed to their end.
+These are leads that nobody has followed to their end. The last check has more, among its seeds and scripts.
 
 - `Overload.OfTheAnalysis*` and `Overload.ByAnElasticJob*` analyse 53 and 56% against a bound of 50%.
 - One poor link among three sources once made the whole job shed. A job that was overloaded from its start had reports 25 s late.
-- After a coordinator closed, a process that was killed in an outage was absent from three `complete` reports. That may be the documented expiry.
-- A lost disk and then an upgrade stopped reports for over 160 s, and after `admin remove`, `status` no longer named the peer to give up.
-- With unequal pin quotas, and with `--tolerate 2` and overfull ones, a cluster was Healthy while pins had one copy. Replacing a peer, awaiting Healthy and losing another once seemed to cost two or three pins, in two runs of four.
-- A vouch's doubt survives a later, correct failover. A slow query in between erases a confirmed fault.
+- Reports that are over 11 s late shorten pins. Unequal pin quotas with frequent incidents once stayed Degraded for 120 s.
+- By reading, restoring a backup of an earlier release looks like a power cut. A peer that was given up and answers with a failed disk keeps a fleet from deleting moved reports until it is drained.
+- An elastic worker whose process crashed gets `ended: true` once it expires. By reading, a handle that moves to another block can be written off by its first block's dismissal.
+- A process that comes and goes within windows whose sealing failed stays `silent` while its vouch stands.
+- A slow query in between erases a confirmed fault. When half the ranks repeat their runs, the culprit keeps changing. DDP's `Join` paged twice, and scaling Dask from three workers to one drew `slow_operator`.
+- One lost Flink request at one a second paged once, and so did a service that always takes 10 s. Changing column names make new Spark stages.
 - With a fleet's ledger members copied last, about a third of the chains of reports broke at a restore. The pins of a history that was set aside stay.
-- `upkeep/restart_lets_small_peer_erase_history` said that its bug showed in one of two runs, though the history was about what the budget holds.
-- Each job handle's two further connections have not been measured with 2,000 jobs.
-- Seed 97100013 of `accuracy` is slightly worse than in 2a8abeb7.
-- No new tester has run the fixes of 624, 628, 720 to 722, 780 to 785, 801 to 805, 807 to 809, 814, 820, 860, 975 to 979, 1006, 1011 to 1013, 1016, 1020 to 1026 or 1060 to 1063.
+- Of the manual's 4,000 random jobs, four more name a wrong machine in some window than in 2a8abeb7. Seed 97100013 of `accuracy` is slightly worse too.
+- No new tester has run the fixes of 624, 628, 720 to 722, 780 to 785, 801 to 805, 807, 808, 814, 820, 860, 975 to 979, 1020 to 1026, 1063, 1111 or 1184.
 
 ## Older open bugs
 
