@@ -1,7 +1,7 @@
 # The last check of the fixes since 2a8abeb7
 
 Everything ran on one 32-core virtual machine, side by side, and for a while the host took a third of its time. The testers are models.
-The check led to six more changes: [1182](1182-wills-took-the-places-of-events.md), [1111](1100-1101-outages-jumps-and-doubts.md), [1184](1184-1185-the-samplers-thread-and-a-ranks-own-checkpoint.md),
+The check led to seven more changes: [967](967-a-source-with-time-to-spare.md), [1182](1182-wills-took-the-places-of-events.md), [1111](1100-1101-outages-jumps-and-doubts.md), [1184](1184-1185-the-samplers-thread-and-a-ranks-own-checkpoint.md),
 [a placeholder](1120-closed-standard-streams.md), and [two](348-mpi4py-sys-exit.md) in the MPI recorder. Only 1182 came before the later runs below. The others have had their own tests, their finders' scripts and CI, but no new tester.
 
 ## Recorded load
@@ -40,7 +40,7 @@ All 217 ran at 2611764b, and again at 19fc5e1d or 9a43029b, most on two cores ea
 
 | script | first run | second run |
 |---|---|---|
-| `answers/elastic_job_without_its_sink_is_fine` | It advised restarting a healthy source that a crowded host had slowed, in 30 reports. | It passed. The host was quieter, so this does not show that the cause is gone. |
+| `answers/elastic_job_without_its_sink_is_fine` | It advised restarting a healthy source that a crowded host had slowed, in 30 reports. | It passed, but only because the host was quieter. That is bug 967. |
 | `upkeep/restart_lets_small_peer_erase_history` | It showed its bug. | The same. |
 | `fleet/summaries_outgrow_memory` | It proved nothing, as it could not make enough reports in its time. A peer took 193 MB of 256. | The same, with 207 MB. |
 | `engines/dask_steady_loop_pages` | It proved nothing, twice, as its job really fell behind. | It passed. |

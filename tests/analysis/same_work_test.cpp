@@ -44,6 +44,26 @@ TEST(SameWork, RecordsThatComeInSmallerBatchesAreNoFault) {
   EXPECT_THAT(answers(with_quiet_partitions(1, 1, 0), 10), ElementsAre("fine none"));
 }
 
+// The scorers work on, but no result comes out any more. Much later the source, which is mostly idle, gets slower.
+TEST(SameWork, ASourceWithTimeToSpareIsNotWhyResultsHaveCeased) {
+  constexpr int kWindows = 70;
+  Script script(5);
+  for (Nanos now = 0, turn = 0; now < kWindows * kSecond; now += ms(20), ++turn) {
+    const auto id = static_cast<WorkerId>(1 + turn % 4);
+    const Nanos read = now + (now < ms(45'000) ? ms(1) : ms(2)), done = read + kHop + ms(20);
+    script.run(0, now, "read", 100);
+    if (turn < 4) script.wait(id, now);
+    script.message(0, read, id, read + kHop);
+    script.wait(0, read);
+    script.run(id, read + kHop, "score", 100);
+    if (now < ms(15'000)) script.output(id, done, 100, done - now);
+    script.wait(id, done);
+  }
+  const std::vector<Json> all = reports(script, kWindows);
+  EXPECT_EQ(restarts_advised(all), 0);
+  EXPECT_OPEN_BUG(967, answers(all, 0), testing::Not(testing::Contains("slower slow_operator 0")));
+}
+
 TEST(SameWork, ASlowWorkerIsNamedThoughItsBatchesAreSmall) {
   EXPECT_THAT(answers(with_quiet_partitions(1, 6), 15), testing::Each(testing::EndsWith(" slow_worker 1")));
 }

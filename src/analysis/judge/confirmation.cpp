@@ -145,6 +145,13 @@ bool may_pass(const Case& now, const Verdict& verdict, const Finding& finding, c
          (claim.is_confirmed() && !claim.witnessed);
 }
 
+// Its workers are slower, but have most of their time to spare. A restart would not bring the job's results back.
+bool cannot_have_halted_the_job(const Case& now, const Verdict& verdict, const Finding& finding) {
+  const auto has_time = [&](PieceId piece) { return of_window(now.members.at(piece.first).busy) < kExplains; };
+  const bool has_no_results = verdict.symptom.throughput == 0 && verdict.next.harm.throughput < kCollapsed;
+  return has_no_results && now.span == 1 && bare_slowness(finding) > 0 && std::ranges::all_of(finding.pieces, has_time);
+}
+
 // A job that works off a backlog loses no time, though its results are late. All of its workers are flat out then, so
 // the path goes to whichever is a little slower or further behind.
 bool only_holds_a_backlog(const Verdict& verdict, const Finding& finding, const Claim& claim) {
@@ -211,7 +218,7 @@ void confirm_findings(const Case& now, Verdict& verdict) {
     }
     claim.pieces.resize(std::min(claim.pieces.size(), kPiecesInAClaim));
     claim.witnessed |= claim.is_confirmed() && !has_ceased(verdict.next, finding);
-    finding.may_pass = may_pass(now, verdict, finding, claim);
+    finding.may_pass = may_pass(now, verdict, finding, claim) || cannot_have_halted_the_job(now, verdict, finding);
     finding.confirmed = claim.is_confirmed() && !finding.guessed;
   };
   for (Finding& finding : verdict.findings) confirm(finding);
