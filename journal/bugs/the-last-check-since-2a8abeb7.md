@@ -30,7 +30,7 @@ The 31 that want a machine to themselves ran at 2611764b on twelve cores. The 12
 | `cold_start_of_many_processes` | Reports were 100 s late. I had started other runs on its cores by mistake, and the load was 369. | Unchanged, it passed once on four cores of its own, where it starts a third as many processes. It has not passed on twelve. |
 | `cost_to_the_job` | On a shared core the job made too few events to fill its buffer. | Unchanged, it passed once on cores of its own. |
 | `every_ledger_older_than_the_reports` | It demanded that peers refuse an old ledger, which since 9c429509 they bring forward. | It was replaced by two that demand that no report is lost or revised. A second reader accepts them, but notes that nothing asserts the peer's warning. |
-| `member_removed_while_another_is_down` | It removed a peer at the instant of its death, which is refused. | It now repeats the order until it is taken, as the other scenarios do, and passes. |
+| `member_removed_while_another_is_down` | It removed a peer at the instant of its death, which is refused. | 2a8abeb7 refuses that too. It now repeats the order for up to 20 s, and passes. A second reader had it accept no other refusal. |
 
 After all peers had been dead for a minute, up to two reports were partial and their events refused. With repeated kills in a backlog, 19 of 24 were. The reports said so, and the scenarios allow it.
 

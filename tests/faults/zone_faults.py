@@ -84,7 +84,13 @@ def member_removed_while_another_is_down(bed: Bed) -> None:
     bed.wait_all_healthy()
     bed.kill(0, 1)
     bed.gone.add(0)
-    wait_for(lambda: not bed.try_admin("remove", 0), "the removal", PATIENCE_S)  # it is refused at first
+
+    def is_removed() -> bool:
+        failure = bed.try_admin("remove", 0)
+        assert not failure or "running" in failure, failure  # a peer counts as running for its first 10 s of silence
+        return not failure
+
+    wait_for(is_removed, "the removal", 20)
     bed.start(1)
     lose(bed, [2, 3])
 
