@@ -84,6 +84,15 @@ def test_a_compiled_step_is_an_output_like_any_other(shared_cluster: Cluster) ->
     assert [event.get("records") for event in events if event["ev"] == "output"] == [5] * 12
 
 
+def test_the_work_of_a_step_grows_no_faster_than_the_number_of_optimizers(shared_cluster: Cluster) -> None:
+    arguments = [*on_loopback(1), *ADAPTER, ROOT / "tests/data/torch/optimizer_per_weight.py"]
+    output, _ = Torchrun(arguments, recording("per-weight", shared_cluster.address), stdout=subprocess.PIPE).finish()
+    few, many, few_after_compiling, many_after_compiling = map(int, output.split())
+    assert few < many < 5 * few and few_after_compiling < many_after_compiling < 5 * few_after_compiling
+    events = all_events(shared_cluster, "per-weight", 1)
+    assert [event.get("records") for event in events if event["ev"] == "output"] == [5] * 4
+
+
 @pytest.mark.parametrize("trouble", ["hung cluster", "no cluster", "no library"])
 def test_the_job_goes_on(cluster: Cluster, trouble: str) -> None:
     environment = recording("job", f"127.0.0.1:{free_ports(1)}" if trouble == "no cluster" else cluster.address)

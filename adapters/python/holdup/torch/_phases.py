@@ -132,7 +132,7 @@ class Phases:
 
     def _after_step(self, optimizer: Any, *_: object) -> None:
         """Several optimizers that follow one pass make one step."""
-        self._updates.take()
+        self._updates.note_step(optimizer)
         if self._batch and not self._step and not (self._capturing and not self._capturing.steps):
             self._begin(OTHER)
             return

@@ -32,12 +32,21 @@ class Updates:
         others = [each for each in self._optimizers if each() is not None and each() is not optimizer]
         self._optimizers = [*others, weakref.ref(optimizer)]
 
+    def note_step(self, optimizer: Any) -> None:
+        """A step that ran the hooks. The other optimizers are not read, as a job may have one for each weight."""
+        self._versions = _versions_of([optimizer])
+
     def take(self) -> bool:
-        """Whether a weight has been changed in place since the last call."""
-        last, self._versions = self._versions, {}
-        for optimizer in self._optimizers:
-            for group in getattr(optimizer(), "__dict__", {}).get("param_groups", [])[:_MOST_GROUPS]:
-                for weight in group["params"][:_WEIGHTS_AT_EACH_END] + group["params"][-_WEIGHTS_AT_EACH_END:]:
-                    if not torch.is_inference(weight):
-                        self._versions[id(weight)] = weight._version
+        """Whether a weight that was read by the last call of either method has since been changed in place."""
+        last, self._versions = self._versions, _versions_of([each() for each in self._optimizers])
         return any(last.get(weight, version) != version for weight, version in self._versions.items())
+
+
+def _versions_of(optimizers: list[Any]) -> dict[int, int]:
+    return {
+        id(weight): weight._version
+        for optimizer in optimizers
+        for group in getattr(optimizer, "__dict__", {}).get("param_groups", [])[:_MOST_GROUPS]
+        for weight in group["params"][:_WEIGHTS_AT_EACH_END] + group["params"][-_WEIGHTS_AT_EACH_END:]
+        if not torch.is_inference(weight)
+    }
