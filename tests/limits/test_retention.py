@@ -2,10 +2,15 @@
 
 import contextlib
 import http.client
+import itertools
 import json
 import re
+import shutil
+import signal
+import struct
 import subprocess
 import time
+from collections import ChainMap
 from collections.abc import Callable
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -111,6 +116,16 @@ def test_a_job_that_floods_the_stores_leaves_another_its_history(tmp_path: Path)
         assert cluster.run("replay", tmp_path / "out").returncode == 0
 
 
+def finished_logs(peer: Peer) -> dict[Path, list[int]]:
+    """The slice of each segment in them, from indexes of format 1."""
+    return {
+        index.with_name(index.name.replace("index", "log")): [
+            entry[0] for entry in struct.iter_unpack("<8xq32x", index.read_bytes()[16:])
+        ]
+        for index in peer.directory.glob("segments/segments-v1-index-*")
+    }
+
+
 def test_full_stores_of_the_last_release_open_with_their_holes_and_get_second_copies(tmp_path: Path) -> None:
     def whole_windows() -> set[int]:
         """Those whose events the cluster gives, with their horizons."""
@@ -118,37 +133,56 @@ def test_full_stores_of_the_last_release_open_with_their_holes_and_get_second_co
         export = ("export", "--job=j", "--cluster", cluster.peers[0].url, "--out", tmp_path / "out")
         return {window for window in windows if not cluster.run(*export, "--from", window, "--to", window).returncode}
 
-    def restart_all(binary: Path, with_a_hole: bool = False) -> None:
+    def has_evicted(peer: Peer) -> bool:
+        return min((int(log.name[-12:]) for log in peer.directory.glob("segments/*-log-*")), default=0) > 2
+
+    def kill_all() -> None:
         for peer in cluster.peers:
             peer.kill()
+
+    def start_all(binary: Path, room: int) -> None:
+        """Each peer's budget is what it holds, and so many bytes more."""
         for peer in cluster.peers:
-            if with_a_hole:
-                evict_out_of_turn(peer)
+            held = sum(file.stat().st_size for file in peer.directory.glob("segments/*"))
+            peer.argv[peer.argv.index("--segment-bytes") + 1] = str(held + room)
             switch(peer, binary)
         wait_healthy(cluster)
 
-    def evict_out_of_turn(peer: Peer) -> None:
-        """As that release did while an export held the older logs. A log spans 1.1 s, so all peers lose one second."""
-        for log in peer.directory.glob("segments/*-log-*"):
-            if last - 15 <= log.stat().st_mtime < last - 12.5:
-                log.unlink()
+    def whole_for_the_old_release() -> set[int]:
+        """It is asked about a copy, and has room to spare, or its own repairs would evict between the exports."""
+        for peer in cluster.peers:
+            shutil.copytree(peer.directory / "segments", tmp_path / peer.address)
+        start_all(old, room=1 << 30)
+        whole = whole_windows()
+        kill_all()
+        for peer in cluster.peers:
+            shutil.rmtree(peer.directory / "segments")
+            (tmp_path / peer.address).rename(peer.directory / "segments")
+        return whole
 
     old = program_of("5d27c27")
-    with Cluster(tmp_path / "cluster", options=["--segment-bytes=6MB", "--incident-bytes=0"], binary=old) as cluster:
-        job = ("--job=j", "--virtual", "--workers=4", "--rate=25000", "--duration=42s")
-        cluster.start("synth", *job, binary=old).wait()
+    # A store holds 30 to 45 s, as sources send more third copies on busy cores. The hole and two horizons take 26 s.
+    with Cluster(tmp_path / "cluster", options=["--segment-bytes=8MB", "--incident-bytes=0"], binary=old) as cluster:
+        job = cluster.start("synth", "--job=j", "--virtual", "--workers=4", "--rate=25000", binary=old)
+        wait_for(lambda: all(map(has_evicted, cluster.peers)), "full stores", 120)
+        job.send_signal(signal.SIGINT)
         last = cluster.wait_for_report("j", lambda report: report["workers"][0].get("ended"))["window"]
-        first = cluster.reports("j")[0]["window"]
-        restart_all(old, with_a_hole=True)
-        before = whole_windows()
-        while (again := whole_windows()) != before:  # that release may go on evicting after it has said Healthy
-            before = again
-        assert first not in before and len(before) < last - min(before), f"nothing was evicted, or no hole: {before}"
+        first, hole = cluster.reports("j")[0]["window"], last - 14
+        kill_all()
+        stores = [finished_logs(peer) for peer in cluster.peers]
+        for log, slices in ChainMap(*stores).items():
+            if 10 * hole in slices or 10 * first in slices:
+                log.unlink()  # as that release did while an export held the older logs
+        before = whole_for_the_old_release()
+        assert first not in before and hole not in before and min(before) < hole < max(before), (hole, before)
 
-        restart_all(BINARY)
+        start_all(BINARY, room=0)
         kept = whole_windows()
         assert kept == {window for window in before if max(window - 10, first) >= floor(cluster, "j")}
-        assert len(kept) >= len(before) - 4, "more was retired than the second copies needed"
+        held = [sorted(itertools.chain(*logs.values())) for logs in stores]
+        oldest_tenth = max(slices[len(slices) // 10] for slices in held) // 10
+        assert floor(cluster, "j") <= oldest_tenth + 1, "more was retired than the second copies needed"
+        assert min(kept) < hole
         cluster.peers[1].kill()
         assert whole_windows() == kept
 
