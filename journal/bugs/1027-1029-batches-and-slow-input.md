@@ -20,6 +20,6 @@ The tester's three seeds of 1029 now count 45, 1 and 46 s of harm, in the first 
 The tester also saw `unexplained` where all records go to one rank, and the rest have no runs. My script of that got all-clears instead, as the one rank's runs passed for larger batches.
 Neither allowance now applies while a fifth of a stage's workers have no work. The verdict is then `unexplained`, and should be `skew`. `WrongKind.ARankThatGetsAllTheRecords*` tests the first and expects the second to fail. No fix of that was tried.
 
-**Left.** Steps that become over eight times as rare still page, since ranks that loop without ever meeting must. A slide that takes hours still gets all-clears.
+**Left.** Steps that become over eight times as rare still page, since ranks that loop without ever meeting must. `OpenBug.BatchesThatGrow*` expects that to fail, and the update that counts records. A slide that takes hours still gets all-clears.
 
 **Wrong guesses.** The level at first lagged the usual in a job's first seconds, which made two young jobs `unknown`. Without the condition on the path, a loader that reads ahead could have excused slower steps (`Batches.RecordsThatAreReadAhead*`).

@@ -16,4 +16,4 @@ The find lay unfixed for an hour, because each of us took it for another's. It c
 ## 1185: open
 
 Rank 0 pickles its weights to slow storage after each epoch, and the job pages. That time is `script code`, which the other ranks run too, so the finding accuses rank 0, and `follow_recess` makes no habit of a finding that accuses a worker.
-With `torch.save` it is the `checkpoint` operator, and passes. No fix was tried, and it has no expected failure. A habit that may accuse a worker would also excuse a machine that stalls punctually.
+With `torch.save` it is the `checkpoint` operator, and passes. No fix was tried. `OpenBug.ARanksOwnCheckpoint*` expects it to fail. A habit that may accuse a worker would also excuse a machine that stalls punctually.

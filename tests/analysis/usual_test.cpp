@@ -183,6 +183,23 @@ TEST(OpenBug, AJobsFirstCheckpointIsAStop) {
                   Not(Contains(StartsWith("stopped"))));
 }
 
+// Every 20 s rank 0 saves for 6 s, in an operator of its own or in one that all ranks run briefly in every step.
+TEST(OpenBug, ARanksOwnCheckpointPagesInAnOperatorThatAllRun) {
+  const auto pages_once_a_habit = [](const std::string& op) {
+    const auto work = [&, due = ms(20'000)](WorkerId id, Nanos now) mutable {
+      std::vector<Piece> step{{"compute", ms(40), 100}, {"script code", ms(2)}};
+      if (id != 0 || now < due) return step;
+      due += ms(20'000);
+      step.push_back({op, ms(6000)});
+      return step;
+    };
+    const std::vector<Json> all = Ranks{work, 4}.play(90);
+    return std::ranges::count_if(std::span(all).subspan(55), may_page);
+  };
+  EXPECT_EQ(pages_once_a_habit("checkpoint"), 0);
+  EXPECT_OPEN_BUG(1185, pages_once_a_habit("script code"), 0);
+}
+
 TEST(Interlude, AJobMayHaveSeveralThatComeAtTheirOwnTimes) {
   const auto work = [](WorkerId, Nanos now) {
     if (now > kSecond && now % ms(20'000) < ms(60)) return std::vector<Piece>{{"evaluate", ms(4000)}};
@@ -278,6 +295,20 @@ TEST(Batches, ThoseThatGrowByMoreRunsAreNoHarmAndHideNone) {
     EXPECT_THAT(answers(all, 25, 40), ElementsAre("fine none")) << runs;
     EXPECT_THAT(answers(all, 52), ElementsAre("slower slow_operator train")) << runs;
   }
+}
+
+TEST(OpenBug, BatchesThatGrowByVeryManyRunsOrBesideACountedUpdateAreAHarm) {
+  const auto accumulating = [](std::size_t runs, std::uint64_t updated) {
+    const auto work = [=](WorkerId, Nanos now) {
+      std::vector<Piece> step(now > ms(15'000) ? runs : 1, {"train", ms(40), 100});
+      step.push_back({"update", ms(2), updated});
+      return step;
+    };
+    return answers(Ranks{work, 4}.play(40), 25);
+  };
+  EXPECT_THAT(accumulating(4, 0), ElementsAre("fine none"));
+  EXPECT_OPEN_BUG(1027, accumulating(16, 0), ElementsAre("fine none"));
+  EXPECT_OPEN_BUG(1027, accumulating(4, 100), ElementsAre("fine none"));
 }
 
 TEST(Batches, NorAreTheyInAJobOfOneStage) {

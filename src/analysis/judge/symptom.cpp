@@ -252,6 +252,11 @@ void measure_speed(const Case& now, Past& next, Symptom& symptom) {
     const Ratio beyond_worst =
         symptom.told_latency ? std::min(later, ratio(change->beyond_worst, now.keeps_up ? load : kOne)) : 0;
     surely_later = scale(std::max(ratio(later, noise), beyond_worst), change->usual, change->usual + phase);
+    // Paths leave out the input's wait for its batch, so slow wake-ups may double them and hardly delay a result.
+    const Nanos growth = times(change->usual, change->factor) - change->usual;
+    symptom.within_a_wake_up = now.keeps_up && !symptom.told_latency && symptom.throughput >= kFlatOut &&
+                               growth < std::min(output_interval(now), kScheduling);
+    if (symptom.within_a_wake_up) surely_later = 0;
   }
   if (slower + later == 0) return;
   symptom.harm = beyond(std::max({slower, rarer, later}), kOne);

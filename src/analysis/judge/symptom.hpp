@@ -22,12 +22,13 @@ struct Symptom {
   Ratio shortfall = 0;        // and without allowing for the past's range, which one window may fall in by chance
   std::set<WorkerId> halted;  // the crews whose outputs, messages or waits are overdue
   Nanos halted_for = 0;
-  bool stopped = false;          // those crews are most of the job
-  Ratio below_worst = 0;         // how many times slower it is than at its worst lately
-  Ratio slowdown = 0;            // the part of `sure_harm` that is in throughput
-  bool unsettled = false;        // it is new to its phase, so its speed says nothing
-  bool in_doubt = false;         // and that speed has halved, with the same operators
-  bool runs_are_phases = false;  // so a long run may be the whole of one
+  bool stopped = false;           // those crews are most of the job
+  Ratio below_worst = 0;          // how many times slower it is than at its worst lately
+  Ratio slowdown = 0;             // the part of `sure_harm` that is in throughput
+  bool unsettled = false;         // it is new to its phase, so its speed says nothing
+  bool in_doubt = false;          // and that speed has halved, with the same operators
+  bool runs_are_phases = false;   // so a long run may be the whole of one
+  bool within_a_wake_up = false;  // it keeps up, and its paths have grown by no more than a wait for a core
   std::map<std::string, std::int64_t> measures;
   bool told_results = false, told_latency = false;  // its outputs say so themselves
 

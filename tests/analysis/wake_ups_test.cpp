@@ -1,0 +1,73 @@
+// Machines that take a millisecond or two to wake a thread, in a job whose paths are only a few milliseconds long.
+#include "analysis/job_matchers.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+constexpr Nanos kOnset = ms(10'000), kQuickCall = 600 * kMicrosecond;
+
+// Worker 0 gives batches to three scorers, which look each up in a database. Worker 4 stores the results.
+struct Lookups {
+  Nanos longer = 0;   // than before kOnset, for each call
+  WorkerId only = 0;  // the one scorer that is slower, or 0 if all are
+  Nanos longer_run = 0;
+  Nanos every = ms(30);
+  bool outputs_each_result = false;  // or else only the last of every third batch
+
+  std::set<std::string> answers_from(std::size_t window) const {
+    constexpr WorkerId kSink = 4;
+    constexpr int kWindows = 21;
+    Script script(kSink + 1);
+    for (WorkerId id = 1; id <= kSink; ++id) script.wait(id, 0);
+    for (Nanos now = 0, batch = 0; now < kWindows * kSecond; now += every, ++batch) {
+      script.run(0, now, "read", 300);
+      script.wait(0, now + kHop);
+      std::map<Nanos, WorkerId> results;
+      for (WorkerId id = 1; id < kSink; ++id) {
+        const bool late = now >= kOnset && (only == 0 || only == id);
+        const Nanos called = now + ms(2) + (late ? longer_run : 0) + (id + batch) % 3 * kHop / 5;
+        const Nanos answered = called + kQuickCall + (late ? longer : 0);
+        script.message(0, now + kHop / 2, id, now + 2 * kHop);
+        script.run(id, now + 2 * kHop, "score", 100);
+        script[id].lines.push_back({called, Kind::wait, script.op("score"), script.op("postgres")});
+        script.run(id, answered, "score");
+        script.wait(id, answered + 2);
+        results[answered + 1] = id;
+      }
+      for (const auto& [time, id] : results) {
+        script.message(id, time, kSink, time + kHop);
+        script.run(kSink, time + kHop, "store", 100);
+        if (outputs_each_result || (time == results.rbegin()->first && batch % 3 == 0))
+          script.add(kSink, time + kHop + kHop / 20, Kind::output);
+        script.wait(kSink, time + kHop + kHop / 10);
+      }
+    }
+    return answers(reports(script, kWindows), window);
+  }
+};
+
+TEST(WakeUps, CallsThatTakeAFewMillisecondsMoreAreNoHarmToAJobWithTimeToSpare) {
+  for (const Nanos longer : {ms(1), ms(3), ms(6)}) {
+    EXPECT_THAT(Lookups{.longer = longer}.answers_from(3), ElementsAre("fine none")) << longer;
+    EXPECT_THAT((Lookups{.longer = longer, .only = 2}.answers_from(3)), ElementsAre("fine none")) << longer;
+  }
+}
+
+TEST(WakeUps, CallsThatTakeLongerThanAWakeUpAreNamed) {
+  EXPECT_THAT(Lookups{.longer = ms(20)}.answers_from(13), ElementsAre("slower slow_dependency postgres"));
+  EXPECT_THAT((Lookups{.longer = ms(20), .only = 2}.answers_from(13)), ElementsAre("slower slow_dependency 2"));
+}
+
+// Where results come this often, nothing holds them back, so the paths are the whole of the latency.
+TEST(WakeUps, AreAHarmToAJobWhoseResultsComeMoreOften) {
+  EXPECT_THAT((Lookups{.longer = ms(8), .every = ms(15), .outputs_each_result = true}.answers_from(13)),
+              ElementsAre("slower slow_dependency postgres"));
+}
+
+TEST(WakeUps, DoNotExcuseRecordsThatAreDearer) {
+  EXPECT_THAT(Lookups{.longer_run = ms(6)}.answers_from(13), ElementsAre("slower slow_operator score"));
+  EXPECT_THAT((Lookups{.only = 2, .longer_run = ms(6)}.answers_from(13)), ElementsAre("slower slow_worker 2"));
+}
+
+}  // namespace
+}  // namespace holdup::analysis
