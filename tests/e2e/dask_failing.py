@@ -18,7 +18,8 @@ def parse(text: str) -> int:
 
 distributed = import_module("distributed")
 logging.disable()  # its lines have times and ports
-with distributed.Client(n_workers=1, threads_per_worker=1, processes=False, dashboard_address=None) as client:
+on_loopback = {"protocol": "tcp", "host": "127.0.0.1", "dashboard_address": "127.0.0.1:0"}  # None means port 8787
+with distributed.Client(n_workers=1, threads_per_worker=1, processes=False, **on_loopback) as client:
     Path("squares").write_text(str(client.gather(client.map(step, range(20)))))
     print(client.submit(step, 3).result())
     client.submit(parse, sys.argv[1]).result()

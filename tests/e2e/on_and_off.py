@@ -27,6 +27,6 @@ def assert_fails_alike(
         files = {path.name: path.read_bytes() for path in own.iterdir()}
         assert run.returncode == 1 and run.stdout and SECRET.encode() in run.stderr and files, run.stderr
         outcomes.append((run.stdout, run.stderr, files))
-    assert outcomes[0] == outcomes[1]
+    assert outcomes[0] == outcomes[1], outcomes
     cluster.wait_for_report(job, lambda report: report["missing"])
     assert_keeps_no_secret(cluster, job)
