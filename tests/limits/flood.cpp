@@ -10,8 +10,8 @@
 int main() {
   constexpr std::uint32_t kWorkers = 72, kEvents = 1'000'000;
   constexpr std::int64_t kSecond = 1'000'000'000;
-  // Far enough ahead that the recording is done before the window closes.
-  const std::int64_t start = (std::time(nullptr) + 8) * kSecond;
+  // The recording takes 5 s of a core, and must be done before the window closes, on busy cores too.
+  const std::int64_t start = (std::time(nullptr) + 20) * kSecond;
   // Each ring holds all of its worker's events, or waiting for room would take most of that time.
   const holdup_options options{
       .size = sizeof options, .job = "flood", .workers = kWorkers, .ring_events = 1U << 20U, .paced_from_ns = start};
