@@ -16,6 +16,7 @@ struct Contrast {
   Ratio hidden = 0;      // the part of its busy time that counts if the walk has missed it
   bool is_role = false;  // so only a change counts
   Ratio earlier = 0;     // its factor in the job's earlier work, if that is known
+  Ratio displaced = 0;   // its part of the stage's path, if it has left its tasks to its like
 };
 
 // Of one worker, over its operators.
@@ -94,6 +95,8 @@ class WorkJudge {
     loops.reserve(stage.instances.size());
     for (const auto& [id, instance] : stage.instances) loops.push_back(looping(op, id));
     typical_looping_ = low_median(std::move(loops));
+    stage_on_path_ = 0;
+    for (const auto& [id, instance] : stage.instances) stage_on_path_ += instance.on_path;
     Ratio explained = 0;
     const std::optional<Means> means = stage.restless ? std::optional(Means(stage)) : std::nullopt;
     hot_ = means ? find_hot_receiver(now_, stage, *means) : std::nullopt;
@@ -161,6 +164,16 @@ class WorkJudge {
     return std::max(now_.of_job(instance.on_path, id), open ? of_window(instance.busy) : 0);
   }
 
+  // Where tasks go to whichever worker is free, a very slow one may finish its few before its like have done the rest.
+  // It is then off the path, but their time on it is longer by its share of the stage's work.
+  Ratio displaced_share(WorkerId id, const Stage& stage, const Like& like) const {
+    const Instance& instance = stage.instances.at(id);
+    const bool is_newly_slow = stage.lessons >= kTrustAfter && stage.counts_records &&
+                               instance.cost >= times(times(like.cost.typical, instance.dearer.usual), kLeavesTasks);
+    const bool gets_fewer = !now_.seen.workers[id].tasks.empty() && times(instance.load, kOverdue) <= like.load.typical;
+    return is_newly_slow && gets_fewer ? now_.of_job(scale(stage_on_path_, instance.busy, like.busy), id) : 0;
+  }
+
   // A job's first windows may be unlike the rest. So a member that all wait for, in a young job that has lost no speed,
   // has been so from the start.
   bool was_always_last(WorkerId id, const Instance& instance) const {
@@ -185,7 +198,8 @@ class WorkJudge {
     const bool is_avoided = contrast.hidden == kOffPath && contrast.bias.first >= kManyRuns * kOne &&
                             now_.members[id].feeds_outputs && now_.keeps_up;
     // Any other that is off the path keeps a trace of its excess, which still tells how much of that is new.
-    const Ratio share = std::max(share_of(id, instance), times(busy, is_avoided ? kOffPath : percent(1) / 2));
+    const Ratio share =
+        std::max({share_of(id, instance), contrast.displaced, times(busy, is_avoided ? kOffPath : percent(1) / 2)});
     const Ratio excess = lost(share, contrast.is_role ? bias.usual : kOne);
     // Only the job's harm speaks against one that no path leads through, and in its first windows that may be chance.
     const Ratio hidden = now_.before.age < kTrustAfter && now_.before.lessons < kTrustAfter ? 0 : contrast.hidden;
@@ -275,8 +289,10 @@ class WorkJudge {
     contrast.is_role = (share > kAllowance / 4 && is_lesser(like, id) && has_another_role(op, stage, id)) ||
                        (no_busier && !stage.counts_records && !pauses);
     contrast.earlier = now_.members[id].earlier_cost;
+    contrast.displaced = undecided || smaller || pauses ? 0 : displaced_share(id, stage, like);
     if (!add(id, instance, contrast, sum)) return;
     sum.finding.op = op;
+    sum.finding.left_tasks = contrast.displaced > 0;
     sum.finding.unlike_work = undecided || smaller;
     sum.finding.evidence = pauses ? against(like.longest, "pause_us", instance.longest, kMicrosecond)
                                   : against(like.cost, stage.cost_measure(), instance.cost);
@@ -469,6 +485,7 @@ class WorkJudge {
   std::int64_t live_ = 0;
   Ratio typical_busy_ = 0;
   Ratio shared_slowness_ = 0, typical_looping_ = 0;  // of the stage in hand
+  Nanos stage_on_path_ = 0;                          // likewise
   bool like_have_time_ = false;                      // likewise
   std::optional<HotReceiver> hot_;                   // likewise
   std::map<OpId, std::size_t> roles_;                // its instances by their main operator, once that is needed

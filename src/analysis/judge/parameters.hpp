@@ -79,6 +79,8 @@ inline constexpr int kLearning = 8;
 inline constexpr Ratio kFlatOut = percent(90);
 // The part of a worker's busy time that counts as path in a job that is slower. A walk misses workers that never wait.
 inline constexpr Ratio kOffPath = percent(30);
+// A worker that has become this many times slower than its like may get so few tasks that no path leads through it.
+inline constexpr Ratio kLeavesTasks = percent(300);
 
 // ---- The hierarchy ----
 

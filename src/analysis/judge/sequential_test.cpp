@@ -255,6 +255,8 @@ Ratio least_credit(const Finding& suspect, const Symptom& symptom) {
   if (suspect.culprit.in_network() && !suspect.fitful && suspect.slowness >= log_of(times(kLinkSpread, kOverdue)) &&
       suspect.evidence.value * kMicrosecond >= kScheduling / 2)
     return kMarked;
+  // So is a worker whose like do its tasks for it. That is a loss even while the job gains as much by warming up.
+  if (suspect.left_tasks) return kMarked;
   Ratio least = symptom.latency ? kLeastCredit : kLeastCredit / 2;
   // So is a long pause, as far as one window can give evidence.
   if (suspect.evidence.measure == "pause_us" && suspect.evidence.value * kMicrosecond >= kManyRuns * kLongPause)
