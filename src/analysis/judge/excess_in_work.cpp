@@ -169,7 +169,7 @@ class WorkJudge {
   Ratio displaced_share(WorkerId id, const Stage& stage, const Like& like) const {
     const Instance& instance = stage.instances.at(id);
     const bool is_newly_slow = stage.lessons >= kTrustAfter && stage.counts_records &&
-                               instance.cost >= times(times(like.cost.typical, instance.dearer.usual), kLeavesTasks);
+                               instance.cost >= times(times(like.cost.typical, instance.dearer.first), kLeavesTasks);
     const bool gets_fewer = !now_.seen.workers[id].tasks.empty() && times(instance.load, kOverdue) <= like.load.typical;
     return is_newly_slow && gets_fewer ? now_.of_job(scale(stage_on_path_, instance.busy, like.busy), id) : 0;
   }
@@ -289,7 +289,7 @@ class WorkJudge {
     contrast.is_role = (share > kAllowance / 4 && is_lesser(like, id) && has_another_role(op, stage, id)) ||
                        (no_busier && !stage.counts_records && !pauses);
     contrast.earlier = now_.members[id].earlier_cost;
-    contrast.displaced = undecided || smaller || pauses ? 0 : displaced_share(id, stage, like);
+    contrast.displaced = smaller || pauses ? 0 : displaced_share(id, stage, like);
     if (!add(id, instance, contrast, sum)) return;
     sum.finding.op = op;
     sum.finding.left_tasks = contrast.displaced > 0;
