@@ -1,5 +1,5 @@
-// `exit` never returns, so a return address within it is on a stack only while that thread exits. Looking for one needs
-// no unwinding, which crashes on a coroutine's stack.
+// `exit` never returns, so a return address within it is on a stack only while that thread exits. Data can look like
+// one, and only unwinding tells them apart. That may crash on a coroutine's stack, so there the word is believed.
 #include "client/process/exit_detector.hpp"
 
 #include <dlfcn.h>
@@ -9,10 +9,12 @@
 #include <sys/auxv.h>
 #include <sys/uio.h>
 #include <unistd.h>
+#include <unwind.h>
 
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <span>
 
 namespace holdup::client {
@@ -40,28 +42,44 @@ class FunctionCode {
 const FunctionCode kExit(dlsym(dlopen(LIBC_SO, RTLD_LAZY | RTLD_NOLOAD), "exit"));
 
 // The main thread's stack ends with what the kernel put there, and another's with its descriptor.
-std::size_t stack_above(const void* frame) {
+std::optional<std::size_t> own_stack_above(const void* frame) {
   for (const std::uintptr_t end : {getauxval(AT_RANDOM), pthread_self()}) {
     if (const std::size_t size = end - reinterpret_cast<std::uintptr_t>(frame); size <= kDeepestExitBytes) return size;
   }
-  return kDeepestInCoroutine;
+  return std::nullopt;
 }
 
-}  // namespace
-
-bool is_called_from_exit() {
+bool points_into_exit(char* stack, std::size_t size) {
   std::array<std::uintptr_t, 256> words{};
-  char* const frame = static_cast<char*>(__builtin_frame_address(0));
   const pid_t thread = gettid();
-  for (std::size_t offset = 0, size = stack_above(frame); offset < size; offset += sizeof words) {
+  for (std::size_t offset = 0; offset < size; offset += sizeof words) {
     // Nothing says where the stack ends, so the kernel is left to read it.
-    const iovec to{words.data(), sizeof words}, from{frame + offset, sizeof words};
+    const iovec to{words.data(), sizeof words}, from{stack + offset, sizeof words};
     const std::size_t bytes = std::max<ssize_t>(process_vm_readv(thread, &to, 1, &from, 1, 0), 0);
     const auto is_in_exit = [](std::uintptr_t word) { return kExit.has_return_address(word); };
     if (std::ranges::any_of(std::span(words).first(bytes / sizeof(std::uintptr_t)), is_in_exit)) return true;
     if (bytes < sizeof words) break;
   }
   return false;
+}
+
+bool unwinds_to_exit() {
+  const auto visit = [](_Unwind_Context* frame, void* found) {
+    if (!kExit.has_return_address(_Unwind_GetIP(frame))) return _URC_NO_REASON;
+    *static_cast<bool*>(found) = true;
+    return _URC_END_OF_STACK;
+  };
+  bool found = false;
+  _Unwind_Backtrace(visit, &found);
+  return found;
+}
+
+}  // namespace
+
+bool is_called_from_exit() {
+  char* const frame = static_cast<char*>(__builtin_frame_address(0));
+  const std::optional<std::size_t> own = own_stack_above(frame);
+  return points_into_exit(frame, own.value_or(kDeepestInCoroutine)) && (!own || unwinds_to_exit());
 }
 
 }  // namespace holdup::client
