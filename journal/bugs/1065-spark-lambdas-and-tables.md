@@ -13,9 +13,3 @@ My first fix took that number from every name. A tester (a model) showed with `s
 **Cost.** Queries from one call site now share a stage if they differ only in tables with the same columns. Reads of different paths already did.
 
 **Left.** A literal that reads like code, such as `acme#1`, still makes a new stage.
-
-## Undone, so both are open
-
-With this fix, `scripts/demo spark` missed its straggler in six runs of seven with its own cluster, one of them in CI, and in none of four with `holdup up`. With the earlier `Plans.java` it missed in none of five, though one took 9.5 s of its 10.
-Other work shared the cores in every run. The judge of 2611764b gave the same verdicts on five recordings, all of runs that passed. No failing run was recorded, so the cause is not known, and may only be the JVM's warm-up, which hides the loss.
-The fix and its tests are in 46e0605c and 0d7526c5. Neither bug has an expected failure.

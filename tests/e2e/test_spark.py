@@ -125,7 +125,7 @@ def test_queries_that_differ_only_in_values_share_a_stage(
         events = events_so_far(shared_cluster, job, tmp_path / "trace.jsonl")
     rounds = {event["round"]: event["op"] for event in events if {"op", "round"} < set(event)}
     stages = [op for _, op in sorted(rounds.items())]
-    assert len(set(stages)) == 8 and stages == 3 * stages[:8]
+    assert len(set(stages)) == 13 and stages == 3 * stages[:13]
 
 
 def test_every_task_record_and_message_of_a_query_is_recorded(shared_cluster: Cluster, tmp_path: Path) -> None:

@@ -21,9 +21,16 @@ final class Plans {
       + "|(?:Inner|Cross|(?:Left|Right|Full)(?:Outer|Semi|Anti))\\b|(?<= )(?:LIKE|IN(?=SET | \\()))");
   // Spark names a computed column after its expression, so that name may be a literal too.
   private static final Pattern ALIAS = Pattern.compile(" AS [^#]{0,1000}+#(\\d++)");
+  // Spark numbers a lambda's variables afresh for each query, and its own columns, which begin with an underscore.
+  private static final Pattern SERIAL_NUMBER = Pattern.compile("(?<=._)\\d++$");
+  private static final String LAMBDA = "lambda ";
+  // A scan is named after its table, and a job may have one for each tenant or day. Its columns stand for it.
+  private static final Pattern TABLE_SCAN = Pattern.compile("^(Scan \\S++|\\w+Scan) \\S.*", Pattern.DOTALL);
+  private static final Pattern COLUMNS = Pattern.compile("\\[[^\\[\\]#]*+#[^\\]]*+");
   // A scan of a database is named after the query that it sends.
   private static final String DATABASE_SCAN = "Scan JDBCRelation";
-  private static final Pattern SQL_VALUES = Pattern.compile("(?:'[^']*+'|\\d++),? ?");
+  private static final Pattern SQL_VALUES = Pattern.compile(
+      "(?i)(?:'[^']*+'|\\d++),? ?|(?<=Relation\\(|\\bfrom\\s|\\bjoin\\s)[^\\s()]++");
 
   private Plans() {}
 
@@ -38,12 +45,16 @@ final class Plans {
       if (nodes.addAll(Scala.seq(node, "children", SparkPlanInfo.class))) {
         details.add(node.simpleString());
         ALIAS.matcher(node.simpleString()).results().forEach(alias -> aliases.add(alias.group(1)));
+      } else if (TABLE_SCAN.matcher(node.nodeName()).matches()) {
+        COLUMNS.matcher(node.simpleString()).results().limit(1).forEach(columns -> details.add(columns.group()));
       }
     }
     for (String text : details) {
       for (Matcher word = CODE.matcher(text); word.find();) {
         if (!aliases.contains(word.group("column")) && !hasOnlyValues(text, word.end())) {
-          hash = add(hash, word.group());
+          final boolean madeUp =
+              word.group().startsWith("_") || text.startsWith(LAMBDA, word.start() - LAMBDA.length());
+          hash = add(hash, madeUp ? SERIAL_NUMBER.matcher(word.group()).replaceFirst("") : word.group());
         }
       }
     }
@@ -51,7 +62,8 @@ final class Plans {
   }
 
   static String withoutValues(String operation) {
-    return operation.startsWith(DATABASE_SCAN) ? SQL_VALUES.matcher(operation).replaceAll("") : operation;
+    return operation.startsWith(DATABASE_SCAN) ? SQL_VALUES.matcher(operation).replaceAll("")
+        : TABLE_SCAN.matcher(operation).replaceFirst("$1");
   }
 
   // Spark has worked out the calls that take no column, so such brackets are part of a literal.
