@@ -13,3 +13,5 @@ My first fix took that number from every name. A tester (a model) showed with `s
 **Cost.** Queries from one call site now share a stage if they differ only in tables with the same columns. Reads of different paths already did.
 
 **Left.** A literal that reads like code, such as `acme#1`, still makes a new stage.
+
+**Undone and restored.** This fix was taken out once, as the Spark demo seemed to fail more often with it. The cause was [1190](1190-a-straggler-that-leaves-its-tasks.md).

@@ -1,4 +1,4 @@
-// Where tasks go to whichever worker is free, a very slow one leaves its share to the others, and so keeps off the path.
+// Where tasks go to whichever worker is free, a very slow one leaves its share to the others, and may be on no path.
 #include "analysis/job_matchers.hpp"
 #include "analysis/tasks.hpp"
 

@@ -2,11 +2,12 @@
 
 #include <dlfcn.h>
 #include <gnu/lib-names.h>
-#include <gtest/gtest.h>
 
 #include <array>
 #include <cstdint>
 #include <thread>
+
+#include "analysis/open_bugs.hpp"
 
 namespace holdup::client {
 namespace {
@@ -24,6 +25,12 @@ namespace {
 TEST(ExitDetector, DataThatPointsIntoExitIsNoExit) {
   EXPECT_FALSE(ask_below_words_that_point_into_exit());
   std::thread([] { EXPECT_FALSE(ask_below_words_that_point_into_exit()); }).join();
+}
+
+TEST(ExitDetector, NorIsItDeepInAStack) {
+  std::array<volatile char, 2'000'000> buffer{};
+  EXPECT_OPEN_BUG(1191, ask_below_words_that_point_into_exit(), false);
+  EXPECT_EQ(buffer[buffer.size() / 2], 0);
 }
 
 }  // namespace
