@@ -24,34 +24,49 @@ struct Pinned : PinStore::Bundle {
   std::string peer;
 };
 
-// A peer that does not answer is left out: each bundle is on another too.
-std::vector<Pinned> pinned_on(const Call& call, const std::string& address) {
-  std::vector<Pinned> found;
-  try {
-    const Client peer(address, call.services.credentials);
-    for (const PinStore::Bundle& pin : list_pins(peer, call.job)) found.push_back({pin, address});
-  } catch (const Error&) {
-    found.clear();
+struct PinSearch {
+  std::vector<Pinned> found;  // oldest first; of two copies, one on a disk that works, and if possible this peer's
+  bool cut_off = false;       // no majority answered, and the rest may have all the copies of a pin
+
+  // Before the client is told that there is nothing, which it takes as final.
+  void require_reach() const {
+    if (cut_off) throw Refusal(Code::unavailable, "this peer cannot reach those that may have a pin of that time");
   }
-  return found;
+};
+
+// Nothing if the peer does not answer.
+std::optional<std::vector<PinStore::Bundle>> pinned_on(const Call& call, const std::string& address) try {
+  return list_pins(Client(address, call.services.credentials), call.job);
+} catch (const Error&) {
+  return std::nullopt;
 }
 
-// Oldest first. Of two copies it is one on a disk that works, and if possible this peer's.
-std::vector<Pinned> pinned(const Call& call) {
-  std::vector<std::future<std::vector<Pinned>>> answers;
+PinSearch search_pins(const Call& call) {
+  std::vector<std::pair<std::string, std::future<std::optional<std::vector<PinStore::Bundle>>>>> answers;
+  std::vector<std::string> unheard;
   for (const peer::PeerState& peer : call.status.peers) {
-    if (call.is_local() || !peer.live || peer.address == call.status.self) continue;
-    answers.push_back(std::async(std::launch::async, pinned_on, std::cref(call), peer.address));
+    if (call.is_local() || peer.address == call.status.self) continue;
+    if (peer.live) {
+      answers.emplace_back(peer.address, std::async(std::launch::async, pinned_on, std::cref(call), peer.address));
+    } else {
+      unheard.push_back(peer.address);
+    }
   }
   std::vector<Pinned> all;
   for (const PinStore::Bundle& pin : call.services.pins.list(call.job)) all.push_back({pin, call.status.self});
-  for (auto& answer : answers) std::ranges::move(answer.get(), std::back_inserter(all));
+  for (auto& [address, answer] : answers) {
+    if (const auto pins = answer.get()) {
+      for (const PinStore::Bundle& pin : *pins) all.push_back({pin, address});
+    } else {
+      unheard.push_back(address);
+    }
+  }
   const std::vector<std::string> failed = peer::addresses_of(call.status, &peer::PeerState::disk_failed);
   std::ranges::stable_sort(all, {}, [&](const Pinned& pin) {
     return std::tuple(pin.windows.from, pin.windows.to, std::ranges::count(failed, pin.peer));
   });
   all.erase(std::ranges::unique(all, {}, &Pinned::windows).begin(), all.end());
-  return all;
+  return {std::move(all), 2 * unheard.size() >= call.status.peers.size() && call.status.redundancy.enough(unheard)};
 }
 
 Response bundle_response(const std::string& job, Windows windows, Response::Stream stream) {
@@ -143,10 +158,13 @@ Response serve_rest(const Call& call, traces::BundleMark from, std::shared_ptr<v
                     "out of reach; read it faster, ask for less, or raise --segment-bytes");
     }
     response = serve_live(call, windows, std::move(slot), from);
-  } catch (const Refusal&) {
-    const std::vector<Pinned> pins = pinned(call);
-    const auto pin = std::ranges::find(pins, windows, &Pinned::windows);
-    if (pin == pins.end()) throw;
+  } catch (const Refusal& refusal) {
+    const PinSearch pins = search_pins(call);
+    const auto pin = std::ranges::find(pins.found, windows, &Pinned::windows);
+    if (pin == pins.found.end()) {
+      if (refusal.code == Code::gone) pins.require_reach();
+      throw;
+    }
     response = serve_pin(call, *pin);
     response.stream = without_first(from.offset, std::move(response.stream));
   }
@@ -197,20 +215,21 @@ Response serve_range(const Call& call, std::shared_ptr<void> slot) {
   if (has_events && asked.from == 0) return serve_live(call, *live, std::move(slot));
 
   // A pin stands in for a range that it begins, or that has nothing else left.
-  const std::vector<Pinned> pins = pinned(call);
-  if (const auto pin = best_pin(pins, asked); pin && (!has_events || pin->windows.from <= asked.from))
+  const PinSearch pins = search_pins(call);
+  if (const auto pin = best_pin(pins.found, asked); pin && (!has_events || pin->windows.from <= asked.from))
     return serve_pin(call, *pin);
   // More would age out while the user asked again.
   if (live) return serve_live(call, *live, std::move(slot));
+  pins.require_reach();
   call.asked_and_held();
-  throw aged_out(call, call.held(), pins);
+  throw aged_out(call, call.held(), pins.found);
 }
 
 }  // namespace
 
 Response get_pins(const Call& call) {
   Json pins = Json::array();
-  for (const Pinned& pin : pinned(call)) {
+  for (const Pinned& pin : search_pins(call).found) {
     pins.push_back({{"from", pin.windows.from}, {"to", pin.windows.to}, {"bytes", pin.bytes}});
   }
   return json_response({{"pins", std::move(pins)}});
@@ -248,7 +267,7 @@ Response get_bundle(const Call& call) {
     if (refusal.code != Code::unavailable) throw;
     // A pin needs no other peer and no report. But another peer may have more of the range, so a pin that has only a
     // part is for a client that has tried them all.
-    const std::optional<Pinned> pin = best_pin(pinned(call), asked);
+    const std::optional<Pinned> pin = best_pin(search_pins(call).found, asked);
     if (!pin || !(pin->windows.covers(asked) || call.request.number("partial").value_or(0) != 0)) throw;
     return serve_pin(call, *pin);
   }

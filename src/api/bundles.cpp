@@ -155,21 +155,22 @@ void export_bundle(Backend& backend, const std::string& job, Windows range, trac
              std::move(sink));
 }
 
+peer::Coverage known_coverage(Backend& backend, const store::Published& report, SliceId from) {
+  peer::Coverage found = backend.coverage(report, from);
+  if (!found.whole && found.out_of_reach)
+    throw Refusal(Code::unavailable, "this peer cannot reach those that may have the events");
+  return found;
+}
+
 // Each generation's events are retired oldest first, but for those that are leased. So it is enough to try the two ends
 // of the horizon, the windows that were retired last, and the known holes.
 bool can_export(Backend& backend, const std::string& job, Windows range, SliceId slice) {
-  const auto coverage = [&](const store::Published& report, SliceId from) {
-    peer::Coverage found = backend.coverage(report, from);
-    if (!found.whole && found.out_of_reach)
-      throw Refusal(Code::unavailable, "this peer cannot reach those that may have the events");
-    return found;
-  };
   try {
     const store::Published first = first_from(backend, job, std::max(range.from, window_of(slice)));
     if (slice == 0) report_before(backend, first);
     const SliceId horizon = std::max(horizon_of(backend, first, range.to), slice);
     const WindowId oldest = window_of(horizon);
-    const peer::Coverage of_oldest = coverage(first_from(backend, job, oldest), horizon);
+    const peer::Coverage of_oldest = known_coverage(backend, first_from(backend, job, oldest), horizon);
     std::set<WindowId> others{first.window};
     // An empty beginning is whole, however much has been retired since.
     for (const WindowId window : of_oldest.last_retired) others.insert(std::min(window, range.to));
@@ -179,7 +180,7 @@ bool can_export(Backend& backend, const std::string& job, Windows range, SliceId
     return of_oldest.whole && std::ranges::all_of(others, [&](WindowId window) {
              if (window <= oldest || window > range.to) return true;
              const store::Published report = first_from(backend, job, window);
-             return report.window > range.to || coverage(report, 0).whole;
+             return report.window > range.to || known_coverage(backend, report, 0).whole;
            });
   } catch (const Refusal&) {
     throw;

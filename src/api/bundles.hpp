@@ -30,6 +30,8 @@ void write_bundle(Backend& backend, const std::string& job, Windows range, Keep 
 void export_bundle(Backend& backend, const std::string& job, Windows range, traces::BundleMark from,
                    traces::ByteSink sink, const Shown& shown = {});
 
+// As Backend::coverage, but it throws Refusal if what is lacking may only be out of this peer's reach.
+peer::Coverage known_coverage(Backend& backend, const store::Published& report, SliceId from);
 // Whether the cluster has the raw events of a bundle of that range, with its whole horizon or from `slice` on.
 // Throws Refusal if this peer cannot tell.
 bool can_export(Backend& backend, const std::string& job, Windows range, SliceId slice = 0);

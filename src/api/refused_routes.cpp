@@ -1,6 +1,7 @@
 // The events that reports set aside, as another launch's, in a bundle with no reports.
 #include <fmt/format.h>
 
+#include "api/bundles.hpp"
 #include "api/pushed_stream.hpp"
 #include "api/routes.hpp"
 #include "traces/bundle.hpp"
@@ -8,7 +9,7 @@
 namespace holdup::api {
 namespace {
 
-// The first window of the range that has such events, and has not aged out.
+// The first window of the range that has such events, and has not aged out. Throws Refusal if it cannot tell.
 std::optional<store::Published> next_set_aside(Backend& backend, const std::string& job, Windows range) {
   constexpr std::size_t kReportsAtOnce = 64;
   while (range.from <= range.to) {
@@ -17,7 +18,7 @@ std::optional<store::Published> next_set_aside(Backend& backend, const std::stri
     for (const store::Published& report : reports) {
       if (report.window > range.to) break;
       std::optional<store::Published> aside = backend.set_aside_in(report);
-      if (aside && backend.coverage(*aside, 0).whole) return aside;
+      if (aside && known_coverage(backend, *aside, 0).whole) return aside;
     }
     range.from = reports.back().window + 1;
   }

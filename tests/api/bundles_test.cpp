@@ -177,6 +177,47 @@ TEST_F(Export, ThroughAPeerThatIsCutOffIsLeftToAnother) {
   EXPECT_THAT([&] { get(28, 35, resume); }, refuses(Code::unavailable));
 }
 
+TEST_F(Export, OfASecondLaunchSkipsWhatHasAgedOutButNotWhatIsOutOfReach) {
+  const auto get_refused = [&] { return peer.get(job_path("j", "refused")); };
+  peer.backend.second_launch_from = kStart + 30;
+  const std::size_t whole = get_refused().size();
+  peer.backend.retired = kStart + 32;
+  EXPECT_LT(get_refused().size(), whole);
+  peer.backend.alone = true;
+  EXPECT_THROW(get_refused(), Unreachable);  // it breaks off
+
+  peer.backend.oldest_events = kStart + 100;
+  EXPECT_THAT(get_refused, refuses(Code::unavailable));
+  peer.backend.alone = false;
+  EXPECT_THAT(get_refused, refuses(Code::not_found, "aged out"));
+}
+
+TEST_F(Export, OfWhatOnlyAPinMayHaveIsLeftToAnotherByAPeerThatIsCutOff) {
+  TestPeer other;
+  peer.backend.oldest_events = kStart + 100;
+  const auto beside = [&](const std::vector<peer::PeerState>& others) {
+    peer.backend.change([&](peer::Status& status) {
+      status.peers = others;
+      status.peers.push_back({status.self, true});
+    });
+  };
+  const auto expect_refusals = [&](Code known, Code unknown) {
+    EXPECT_THAT([&] { get(2, 4); }, refuses(known));
+    EXPECT_THAT([&] { get(-9, -5); }, refuses(known));
+    EXPECT_THAT([&] { get(2, 4, fmt::format("&resume=100-{}-7", first_slice(kStart + 3))); }, refuses(known));
+    EXPECT_THAT([&] { peer.get(job_path("forgotten", "bundle")); }, refuses(unknown));
+  };
+  beside({{"127.0.0.1:2"}, {"127.0.0.1:4"}});
+  expect_refusals(Code::unavailable, Code::unavailable);
+  beside({{"127.0.0.1:2", true}, {"127.0.0.1:4", true}});  // the cut is too new to be known
+  expect_refusals(Code::unavailable, Code::unavailable);
+  beside({{"127.0.0.1:2"}, {other.address(), true}});
+  expect_refusals(Code::gone, Code::not_found);
+  TestPeer third;
+  beside({{"127.0.0.1:2"}, {"127.0.0.1:4"}, {other.address(), true}, {third.address(), true}});
+  expect_refusals(Code::gone, Code::not_found);
+}
+
 TEST(BundleScanner, NoticesBytesThatDoNotFollow) {
   std::string bytes;
   traces::BundleWriter([&](std::string_view part) { bytes += part; }, traces::BundleMark{100, 1, 7}, {}).finish();

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <functional>
+#include <limits>
 #include <mutex>
 
 #include "api/backend.hpp"
@@ -25,10 +26,14 @@ class StoredBackend : public api::Backend {
   analysis::WindowSpec spec_of(const store::Published& report) override {
     analysis::WindowSpec spec{.job = report.job, .workers = 1, .window = report.window};
     spec.given_up = report.window == given_up;
-    spec.earliest = spec.given_up || report.window == unanalysed ? report.window : reports_.range(report.job)->first;
+    const bool stands_alone = spec.given_up || report.window == unanalysed || report.compressed_report.empty();
+    spec.earliest = stands_alone ? report.window : reports_.range(report.job)->first;
     return spec;
   }
-  std::optional<store::Published> set_aside_in(const store::Published& /*report*/) override { return std::nullopt; }
+  std::optional<store::Published> set_aside_in(const store::Published& report) override {
+    if (report.window < second_launch_from) return std::nullopt;
+    return store::Published{.job = report.job, .window = report.window};
+  }
   std::vector<Blob> load(const store::Published& report, SliceId slice, peer::Purpose /*purpose*/) override {
     if (report.window < oldest_events || is_lost(report.window)) throw Error("aged out");
     return segments_of(slice);
@@ -74,6 +79,7 @@ class StoredBackend : public api::Backend {
   }
 
   std::atomic<WindowId> oldest_events = 0, given_up = 0, unanalysed = 0;
+  std::atomic<WindowId> second_launch_from = std::numeric_limits<WindowId>::max();
   std::atomic<std::uint64_t> pins_doubled = 0;
   std::atomic<bool> alone = false, has_ledger = true;
   std::atomic<WindowId> retired = 0;       // out of turn, as older ones were leased
