@@ -16,6 +16,26 @@ A model that wrote none of these changes read every changed or removed line of `
 | `ThatDoubtEnds*`, `AJumpLeavesTheTime*` | Each was reversed with the fix that it tested. Their successors demand a listing and exact times. |
 | The others | They are the same or stricter. Most are expected failures that became tests. |
 
+## The last fifteen commits that changed tests
+
+Another model, which wrote none of them, read each changed or removed line of `tests` from 6cfb9ff6 to 5a0823f1.
+
+| test | finding |
+|---|---|
+| `member_removed_while_another_is_down` | **Looser, and mended.** The first order had to be taken, and now one within 20 s must be. That is needed, as the product refuses to remove a peer that has been silent for under 10 s. But any failure with the word "running" was excused, and "no peer of the cluster can answer (is it running? ...)" has it too. Only the two refusals of a peer that may be alive now pass. |
+| `Coordinated.NorDoesALongOutageInWhichItDies` | Stricter. It was an expected failure, and demands the listing in a second window too. |
+| `Stating.AJumpMovesEveryVouchForward*` | As strict. Time now passes before the jump, so that the vouch does not move into the future, and both times are still exact. |
+| `Stating.AJumpThatIsUndone*`, `OneThatHasFailedIsDrainedOnceItsReportsHaveAgedOut`, the seed of 922 | Stricter. Each was an expected failure, and kept its story and its limit. |
+| `every_ledger_older_than_the_reports` | It makes another demand. Peers had to refuse the old ledger, and now they must go on with no report lost or revised, also once the right ledger is back. Nothing asserts their warning. |
+| `test_queries_that_differ_only_in_values_share_a_stage` | **Looser.** Five of its thirteen queries went when the fix of 1065 was undone, and that commit gave them no expected failure. |
+| `test_a_rank_that_raises_is_missing_*` | **Looser.** Of three failing exits, only `sys.exit(1)` stayed, as an expected failure. Two healthy exits went, and the third is inside that expected failure, where a false listing would not show. They guarded hooks that were removed. A new case guards the error that a program keeps. |
+| `Profiles.RanksThatAreSlowInTurn*` | Slightly looser. An all-clear still fails it, and the same sentences are demanded in the notes, but nothing asserts the new conclusion. |
+| `print_to_closed_streams`, `test_tasks_whose_keys_keep_changing_*` | Looser, as the table above says. What each dropped now has an expected failure. |
+| The others | They are the same or stricter. |
+
+It also read the [new test of full old stores](1220-an-old-store-with-no-hole.md), which is as strict on the whole. Its limit on retired windows is looser as a count, five or six against four, and the same as a share of the store.
+But the stores are now exactly full, and a window before the hole must stay whole, so that limit can always fail.
+
 ## Two judgements
 
 - **968 is a false alarm of the check for contradictions.** The backlog that it flags is 3, 4, 120, 121, 156, 158 and 185, and then 4. In the job's earlier bursts of input it was 68 to 343, and under the fault it reaches 1,545. So `none` is right.

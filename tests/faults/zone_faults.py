@@ -87,7 +87,8 @@ def member_removed_while_another_is_down(bed: Bed) -> None:
 
     def is_removed() -> bool:
         failure = bed.try_admin("remove", 0)
-        assert not failure or "running" in failure, failure  # a peer counts as running for its first 10 s of silence
+        too_soon = ("is running and has not been drained", "may still be running")  # for its first 10 s of silence
+        assert not failure or any(reason in failure for reason in too_soon), failure
         return not failure
 
     wait_for(is_removed, "the removal", 20)
