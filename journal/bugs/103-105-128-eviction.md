@@ -19,7 +19,7 @@ retained windows. A log that is under seven eighths used is now cut to size when
 
 **"Disk full" outlasted its cause**, by the same tester: after a write failed with bytes free, as with no inodes, only a segment's write cleared it. The watcher now writes one block to find out.
 
-**Tests.** In `segment_store_test.cpp`: `EvictsTheOldestEvents...`, `EvictsNothingForADisk...`, `TakesOldCopiesAgain...`, `ALowerBudget...`, `DoesNotListWhatALogFromABackupLacks`,
+**Tests.** In `tests/store`: `EvictsTheOldestEvents...`, `EvictsNothingForADisk...`, `TakesOldCopiesAgain...`, `ALowerBudget...`, `DoesNotListWhatALogFromABackupLacks`,
 `RestartsOfAFullStore...` and `KnowsWithoutAWrite...`; and `simulate --upkeep`.
 
 **Cost.** Three reads for each log at a start. A log that was cut is slower to write again than one that is reused whole.

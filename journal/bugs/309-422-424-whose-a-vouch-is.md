@@ -10,7 +10,7 @@ Conversely, processes that had stopped cleanly were listed or accused after a bl
 **Fix.** Each vouch has its own entry, and is matched with one job handle, which it remembers. `assembler/vouching.hpp` has the rules. A dismissal applies to the matched process.
 An old dismissal also covered any process that later started in the block with no vouch yet, which then expired in its first silent window. It no longer does.
 
-**Tests.** The new `Coordinated` stories in `tests/peer/elastic_test.cpp`. The six scripts and their controls pass.
+**Tests.** The new `Coordinated` stories in `tests/peer`. The six scripts and their controls pass.
 
 **Cost.** A process that is dismissed and then vouched for again is listed until it opens a new job handle, since nothing tells it from one that is finishing its last task. No adapter was seen to do that.
 Reusing a block no longer makes a minute of reports wait.

@@ -1,4 +1,4 @@
-"""Jobs that declare no workers, on real processes. tests/peer/elastic_test.cpp has the exact windows and times."""
+"""Jobs that declare no workers, on real processes. The tests in tests/peer have the exact windows and times."""
 
 import subprocess
 import time
