@@ -21,5 +21,6 @@ The tester also saw `unexplained` where all records go to one rank, and the rest
 Neither allowance now applies while a fifth of a stage's workers have no work. The verdict is then `unexplained`, and should be `skew`. `WrongKind.ARankThatGetsAllTheRecords*` tests the first and expects the second to fail. No fix of that was tried.
 
 **Left.** Steps that become over eight times as rare still page, since ranks that loop without ever meeting must. `OpenBug.BatchesThatGrow*` expects that to fail, and the update that counts records. A slide that takes hours still gets all-clears.
+So does one that halves the rate in half an hour, which is the expected failure `NoBacklog.NorIsOneThatSlowsOverFarLonger`.
 
 **Wrong guesses.** The level at first lagged the usual in a job's first seconds, which made two young jobs `unknown`. Without the condition on the path, a loader that reads ahead could have excused slower steps (`Batches.RecordsThatAreReadAhead*`).

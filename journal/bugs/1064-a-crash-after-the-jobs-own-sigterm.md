@@ -15,6 +15,7 @@ a container's first process, which survives its own SIGTERM and then calls `_exi
 **Cost.** A job that never sets the action, sends itself the blocked signal and then unblocks it now reads as a crash. The shipper makes one more system call in each round.
 
 **Left.** A job that has changed the action, restored it, and then takes its own SIGTERM with `sigwait` reads as stopped if it crashes within 0.5 s. So does one that crashes within 0.1 s of taking a real stop in that way.
+The two cases of `test_a_crash_just_after_sigwait_is_never_a_stop` are the expected failures. They are not strict, since a process that stalls for that long reads as crashed.
 
 ## A review of the library's `raise` and `kill`
 

@@ -11,4 +11,5 @@ Each peer now writes, syncs and reads back one block every second, on a thread o
 The probe is in the peer's top directory, so it does not see a subdirectory that is mounted from another disk. The simulation has no probe.
 
 **Tests.** `test_a_disk_that_fails_unused_is_not_healthy_until_it_works` failed before the fix. `DiskProbe.*` and `UnsoundDisks.OneThatOnlyTheProbeFindsFailedHoldsNoCopies` test its parts.
+Each of those was later seen to fail with its part taken out: the sync, the read, the limit on a probe's time, the exception for a full disk, and the peer's use of the result.
 The tester's first script now stops where it expects Healthy, and the second finds that every pin has two sound copies.

@@ -34,7 +34,7 @@ Listing them would give 60 more reports to every job whose processes are killed 
 
 **1111.** A tester stepped the peers' date back by 300 s and put it right. A source does not move its next watermark back, but it moved it forward by the whole step, so its workers were `silent` for that long.
 A jump forward now counts from the window that the clock is in. `Stating.AJumpThatIsUndone*` was the expected failure, and the tester's script passes. No new tester has run it.
-The fix of 1101 had done the same to vouches, which left a process unlisted. They now never move past the present (`Stating.AVouchNeverMovesIntoTheFuture`, which was not run without that).
+The fix of 1101 had done the same to vouches, which left a process unlisted. They now never move past the present (`Stating.AVouchNeverMovesIntoTheFuture`, which fails without that).
 
 **1112 is open.** A tester found that a moved vouch misses a process that left before its new time, which is then listed and can be accused. Keeping the old match is what gave the false `complete` above, so a fix must know which times were stale.
 `Attend.NorIsItOwedIfItsProcessHadFinished` is the expected failure.

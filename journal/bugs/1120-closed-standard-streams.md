@@ -12,7 +12,7 @@ Moving a descriptor afterwards is not enough, as a print to a socket that is not
 a placeholder cured the long case, a name's look-up, but 2 of 60 runs still lost their output. So the numbers that are free at `holdup_open` now keep their placeholders, and only streams that are closed later are borrowed.
 `StandardStreams.OneThatTheJobReopensWhileItIsReservedStaysOpen` failed before.
 
-The placeholder was at first the root directory. A third tester (a model) found that an embedded Python then refuses to start, as its input is a directory, so it is now `/dev/null`. Only that tester's script has shown this.
+The placeholder was at first the root directory. A third tester (a model) found that an embedded Python then refuses to start, as its input is a directory, so it is now `/dev/null`. `StandardStreams.APlaceholderIsADevice*` fails with the root directory put back.
 
 **Tests.** The cases `no-streams` and `no-streams-later` of `test_a_stop_is_the_same_and_is_no_crash` failed before. The script now sees no text on the wire, and a stop.
 
@@ -20,3 +20,4 @@ The placeholder was at first the root directory. A third tester (a model) found 
 
 **Left.** After `holdup_open`, a stream that was closed looks open to `fcntl`, and `open` does not return its number. That was so before, too. A stream that is closed later is still taken for a moment now and then,
 and a job that reopens it in that moment may get another number.
+The expected failures are `test_a_closed_stream_is_reopened_under_its_number[on]`, whose control has the library turned off, and `StandardStreams.AJobGetsTheFreeNumber*`.

@@ -8,7 +8,8 @@ Reading showed two more faults. A refused will made its process pause all calls 
 **Fix.** A will is refused once seven tenths of a peer's connections are taken, and above eight tenths wills are ended to make room. Sources still get nine tenths.
 A will's refusal pauses no other call, and a handle's tries slow down to one in 16 s.
 
-**Tests.** `Wills.GiveWayToSources` and `Wills.AreRefusedWithNoHarmToTheirSourcesOtherConnection` failed before the fix. The slower tries have no test.
+**Tests.** `Wills.GiveWayToSources` and `Wills.AreRefusedWithNoHarmToTheirSourcesOtherConnection` failed before the fix. `Wills.ThatAreRefusedAreTriedLessAndLessOften` was written later. Its seven tries take 3.5 s, and with the doubling taken out they take 1.5 s and it fails.
+It does not wait for the longest pause, nor see the pause shorten after a success.
 
 **Cost.** On peers that are short of connections, a stop by SIGTERM reads as a crash.
 

@@ -10,6 +10,7 @@ That also covers two backups from before the ledger grew, which a later round of
 **The first fix** guessed the voters from which members had no log, and started three after four failed rounds. The old risk then returned.
 
 **The third fix.** If only the latest log knows of a fourth voter, it needs both of the others. They start after four rounds, and only if one has all that it knows to be committed. A backup of the last moments could pass for that, and lose a write.
-A member now [knows a copy](822-823-after-a-restore.md) from its own files, and a copy that is behind passes only once an operator has given it up. A disk image still cannot be told. `OfFiveABackupFromTheMomentOfAPromotionNeedsAnOperatorsWord` tests it.
+A member now [knows a copy](822-823-after-a-restore.md) from its own files, and a copy that is behind passes only once an operator has given it up. A disk image still cannot be told. `OfFiveABackupFromTheMomentOfAPromotionNeedsAnOperatorsWord` tests the copy.
+`OfFiveADiskImageFromThatMomentNeedsItToo` is the expected failure. Its logs are those with which `OfFiveThatWereStillGrowing*` demands a start, so a fix must learn more than the logs tell, or ask an operator after such a power cut too.
 
 **Tests.** `Recovery.OfFiveThatWereStillGrowingTheLatestLogStartsWithOneOther` and `OfFiveTwoBackupsFromBeforeTheyGrewNeverStartTogether` test the plan. `Supervision.ALogShowsWhetherTheLedgerHadGrown` reads a real etcd's files. The loss itself has never been shown.

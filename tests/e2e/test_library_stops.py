@@ -63,6 +63,18 @@ def test_a_stop_is_the_same_and_is_no_crash(shared_cluster: Cluster, program: Pa
     assert missing.get("terminated", False) == (case != "no-files")
 
 
+KEEPS_A_PLACEHOLDER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a placeholder keeps the number")
+
+
+@pytest.mark.parametrize(
+    "switch", [{"HOLDUP_DISABLE": "1"}, pytest.param({}, marks=KEEPS_A_PLACEHOLDER)], ids=["off", "on"]
+)
+def test_a_closed_stream_is_reopened_under_its_number(shared_cluster: Cluster, switch: dict[str, str]) -> None:
+    script = "import holdup, os; os.close(0); job = holdup.Job('reopened', 1); print(os.open(os.devnull, os.O_RDONLY))"
+    environment = shared_cluster.environment | FROM_CHECKOUT | switch
+    assert subprocess.check_output([sys.executable, "-c", script], env=environment, text=True, timeout=60) == "0\n"
+
+
 def test_a_failing_exit_decides_for_a_library_with_a_deep_stack(shared_cluster: Cluster, tmp_path: Path) -> None:
     library, engine = ROOT / "build/libholdup.so.0", tmp_path / "libengine.so"
     options = ["-std=c++20", "-shared", "-fPIC", f"-I{ROOT}/include", f"-Wl,-rpath,{library.parent}"]
@@ -184,6 +196,21 @@ def test_a_crash_just_after_the_job_took_its_own_sigterm_is_no_stop(shared_clust
 def test_nor_is_one_after_it_woke_its_waiting_thread_with_kill(shared_cluster: Cluster, program: Path) -> None:
     assert subprocess.run([program, "wake-and-crash", "woken"], env=shared_cluster.environment).returncode == 1
     assert listed_from_now(shared_cluster, "woken") == [{"worker": 0, "reason": "silent"}]
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the note of a stop lasts a moment, unless cores stall")
+@pytest.mark.parametrize(
+    "job, sending",
+    [
+        ("restored", "signal.signal(15, print); signal.signal(15, signal.SIG_DFL); signal.raise_signal(15)"),
+        ("told", f"{STOP}; time.sleep(0.02)"),  # which the library sees only as it would see another process's
+    ],
+    ids=["its-own-with-a-restored-action", "a-real-stop"],
+)
+def test_a_crash_just_after_sigwait_is_never_a_stop(shared_cluster: Cluster, job: str, sending: str) -> None:
+    block = "signal.pthread_sigmask(signal.SIG_BLOCK, {15})"
+    launched(shared_cluster, job, f"{block}; {sending}; signal.sigwait({{15}}); os._exit(1)", [])
+    assert not listed_from_now(shared_cluster, job)[0].get("terminated")
 
 
 @pytest.mark.parametrize("sanitizer", [[], ["-fsanitize=address"]], ids=["plain", "sanitized"])

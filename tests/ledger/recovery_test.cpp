@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "analysis/open_bugs.hpp"
+
 namespace holdup::ledger {
 namespace {
 
@@ -153,16 +155,33 @@ TEST(Recovery, OfFiveThatWereStillGrowingTheLatestLogStartsWithOneOther) {
   EXPECT_THAT(plan_recovery(members, 4), ElementsAre(resume, resume, resume, stay, stay));
 }
 
-TEST(Recovery, OfFiveABackupFromTheMomentOfAPromotionNeedsAnOperatorsWord) {
+// The second member's backup was taken just before it acknowledged entry 9. Only the first knows of a fourth voter.
+std::vector<Candidate> five_at_a_promotion() {
   std::vector<Candidate> members = five({log_to(2, 9), log_to(2, 8), log_to(2, 3), kEmpty, kEmpty});
   members[0].log.committed = 8;
-  members[1].log.few_voters = members[2].log.few_voters = members[1].log.restored = true;
+  members[1].log.few_voters = members[2].log.few_voters = true;
+  return members;
+}
+
+bool ever_starts_both_older_logs(const std::vector<Candidate>& members) {
   for (int attempt = 0; attempt < 20; ++attempt) {
     const std::vector<Order> orders = plan_recovery(members, attempt);
-    EXPECT_TRUE(orders[1] == stay || orders[2] == stay) << attempt;
+    if (orders[1] != stay && orders[2] != stay) return true;
   }
+  return false;
+}
+
+TEST(Recovery, OfFiveABackupFromTheMomentOfAPromotionNeedsAnOperatorsWord) {
+  std::vector<Candidate> members = five_at_a_promotion();
+  members[1].log.restored = true;
+  EXPECT_FALSE(ever_starts_both_older_logs(members));
   members[1].given_up = true;
   EXPECT_THAT(plan_recovery(members, 4), ElementsAre(resume, resume, resume, stay, stay));
+}
+
+// An image does not know that it was restored, so its log reads as after a power cut.
+TEST(Recovery, OfFiveADiskImageFromThatMomentNeedsItToo) {
+  EXPECT_OPEN_BUG(305, ever_starts_both_older_logs(five_at_a_promotion()), false);
 }
 
 TEST(Recovery, OfFiveTwoBackupsFromBeforeTheyGrewNeverStartTogether) {

@@ -1,4 +1,5 @@
 // Load shedding, on a simulated cluster whose analysis, links or disks are only so fast.
+#include "analysis/open_bugs.hpp"
 #include "peer/lives_fixture.hpp"
 
 namespace holdup::peer {
@@ -276,6 +277,9 @@ TEST_F(Overload, OfAJobThatGrowsInStepsIsNoBacklogOfAnOutage) {
   for (WorkerId worker = 0; worker < kWorkers; ++worker) processes[worker]->open(kWorkers + worker);
   EXPECT_GT(planned_to_shed(kOnset + 29), 0);
   load_links(0);
+  double latest = 0;
+  for (int window = kOnset + 15; window < kOnset + 20; ++window) latest = std::max(latest, published_after(window));
+  EXPECT_OPEN_BUG(624, latest, testing::Le(10));
 }
 
 // The first windows wait out the grace, and are then sealed together.

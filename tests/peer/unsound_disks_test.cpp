@@ -13,6 +13,14 @@ class UnsoundDisks : public StoresFixture {
     peers.at(peer).disk.unreadable = true;
   }
 
+  void run_until_only_a_failed_disk_has_old_reports() {
+    run_on({{"a", 200}, {"b", 200}, {"c", 200}, {"d", 200}});
+    fail_disk_of("d");
+    EXPECT_THROW(peers.at("d").reports.read("job", 0, 1), Error);
+    world.run_for(40 * kSecond);
+    ASSERT_GT(peers.at("a").reports.range("job")->first, peers.at("d").reports.range("job")->last);
+  }
+
   // Of an old segment, which the tests put on the disks that they choose.
   std::ptrdiff_t copies_among(const std::set<wire::Address>& some) {
     return std::ranges::count_if(some, [&](auto& peer) { return store::test::holds(peers.at(peer).segments, item); });
@@ -149,24 +157,26 @@ TEST_F(UnsoundDisks, OneThatHasFailedIsDrainedIfOthersHaveItsReports) {
 
 TEST_F(UnsoundDisks, OneThatHasFailedIsDrainedOnceItsReportsHaveAgedOut) {
   retention = {.bytes = 64 * kKiB, .windows = 15};
-  run_on({{"a", 200}, {"b", 200}, {"c", 200}, {"d", 200}});
-  fail_disk_of("d");
-  EXPECT_THROW(peers.at("d").reports.read("job", 0, 1), Error);
-  world.run_for(40 * kSecond);
-  ASSERT_GT(peers.at("a").reports.range("job")->first, peers.at("d").reports.range("job")->last);
+  ASSERT_NO_FATAL_FAILURE(run_until_only_a_failed_disk_has_old_reports());
   drain("d");
   EXPECT_TRUE(run_until([&] { return drained("d"); }, 30 * kSecond));
 }
 
 TEST_F(UnsoundDisks, OneThatHasFailedIsDrainedOnceFullBudgetsHaveLetItsReportsGo) {
   retention.bytes = 16 * kKiB;
-  run_on({{"a", 200}, {"b", 200}, {"c", 200}, {"d", 200}});
-  fail_disk_of("d");
-  EXPECT_THROW(peers.at("d").reports.read("job", 0, 1), Error);
-  world.run_for(40 * kSecond);
-  ASSERT_GT(peers.at("a").reports.range("job")->first, peers.at("d").reports.range("job")->last);
+  ASSERT_NO_FATAL_FAILURE(run_until_only_a_failed_disk_has_old_reports());
   drain("d");
   EXPECT_TRUE(run_until([&] { return drained("d"); }, 30 * kSecond));
+}
+
+TEST_F(UnsoundDisks, OneThatHasFailedIsDrainedThoughThoseFullPeersHaveRestartedInAnIdleCluster) {
+  retention.bytes = 16 * kKiB;
+  ASSERT_NO_FATAL_FAILURE(run_until_only_a_failed_disk_has_old_reports());
+  ending = true;
+  world.run_for(20 * kSecond);
+  for (const char* peer : {"a", "b", "c"}) restart_with_its_disk(peer);
+  drain("d");
+  EXPECT_OPEN_BUG(1015, run_until([&] { return drained("d"); }, 90 * kSecond), true);
 }
 
 TEST_F(UnsoundDisks, OneThatHasFailedIsNotDrainedOfReportsThatOthersWouldKeep) {
