@@ -36,12 +36,10 @@ void tidy_table(RollCall& call) {
       }
     }
   }
+  // The first windows of a long outage are never planned, so the last one may lie far back.
+  const Nanos outage = call.fenced.belated ? call.start - window_start(call.fenced.previous) : 0;
   for (const auto& [i, vouching] : call.vouchings) {
-    vouching.store(call.runs()[i], i == call.analysed_run);
-    // The coordinator may have run through an outage, and died since.
-    for (auto& [first, each] : call.runs()[i].vouches) {
-      if (call.fenced.belated && each.orphaned_at != 0 && !each.answered) each.outages += kWindowLength;
-    }
+    vouching.store(call.runs()[i], i == call.analysed_run, outage);
     close_accounts(call.runs()[i], call.turnouts.at(i), !call.result.table.has_sources());
   }
   std::rotate(call.runs().begin(), call.runs().begin() + static_cast<std::ptrdiff_t>(call.analysed_run),

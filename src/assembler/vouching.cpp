@@ -309,13 +309,15 @@ bool Vouching::is_forgotten(const Vouched& vouched, bool runs_on) const {
          std::ranges::none_of(covering(vouched.vouch.first), is_unheard);
 }
 
-void Vouching::store(cluster::Run& run, bool is_analysed) const {
+void Vouching::store(cluster::Run& run, bool is_analysed, Nanos outage) const {
   std::set<Nanos> handles;
   for (const auto& [id, source] : run.sources) handles.insert(source.began);
   std::vector<Vouched> needed, spent;
   for (std::size_t i = 0; i < all_.size(); ++i) {
     Vouched each = all_[i];
     const bool runs_on = each.process.source != 0 && handles.contains(each.process.began);
+    // The coordinator may have run through an outage, and died since.
+    if (each.orphaned_at != 0 && !each.answered) each.outages += std::min(outage, close_ - each.orphaned_at);
     each.written_off |= ends(each);
     if (stated_[i] && !is_forgotten(each, runs_on)) (each.written_off && !runs_on ? spent : needed).push_back(each);
   }

@@ -58,8 +58,9 @@ class Vouching {
 
   // The source is out of its run with no goodbye, so its vouches are owed again from the next window.
   void note_loss(cluster::Handle handle, const std::vector<WorkerId>& workers);
-  // Gives the run, whose sources are now the next window's, the vouches that it has to remember.
-  void store(cluster::Run& run, bool is_analysed) const;
+  // Gives the run, whose sources are now the next window's, the vouches that it has to remember. The cluster was away
+  // for `outage` since the last window.
+  void store(cluster::Run& run, bool is_analysed, Nanos outage) const;
 
  private:
   void learn(const cluster::Run& run, const cluster::Turnout& turnout);

@@ -1,0 +1,48 @@
+// What the table makes of an outage, and of statements that a cut has held up.
+#include "analysis/open_bugs.hpp"
+#include "assembler/scripted_source.hpp"
+
+namespace holdup::assembler {
+namespace {
+
+// Its windows from 4 to 99 lie too far back to be planned. The coordinator is last heard before it, in window 1.
+TEST(Outage, WindowsThatItSkipsDoNotAgeAnUnansweredVouch) {
+  constexpr int kBack = 400;
+  const ScriptedSource coordinator{.id = 1, .lives{{0}}, .killed = 20};
+  const ScriptedSource successor{.id = 2, .lives{{0, kBack * kSlicesPerWindow}}};
+  Attendance last{.table = table_of_new_job({})};
+  for (int window = 0, previous = -1; window < kBack + 70; previous = window, window += window == 3 ? 97 : 1) {
+    FencedWindow fenced = empty_window(window);
+    fenced.previous = kFirstWindow + previous;
+    fenced.belated = window >= 4 && window < kBack;
+    if (coordinator.deliver(fenced, Arrival::all, window))
+      fenced.statements.back().vouches = {{.first = 20, .count = 10, .began = time_at(1)}};
+    successor.deliver(fenced, Arrival::all, window);
+    last = take_attendance(last.table, fenced);
+    if (window < kBack + 55) {
+      ASSERT_THAT(last.spec.silent, testing::Contains(20)) << window;
+    }
+  }
+  EXPECT_THAT(last.spec.silent, testing::IsEmpty());
+}
+
+TEST(Outage, AHelloThatComesAfterItsSourcesStopRevivesNothing) {
+  using Kind = wire::Statement::Kind;
+  const ScriptedSource stays{.id = 1, .lives{{0}}}, stopped{.id = 2, .lives{{7}}, .killed = 35};
+  Attendance last{.table = table_of_new_job({})};
+  for (int window = 0; window <= 15; ++window) {
+    FencedWindow fenced = empty_window(window);
+    stays.deliver(fenced, Arrival::all, window);
+    stopped.deliver(fenced, Arrival::all, window);
+    if (window == 3) fenced.statements.push_back({.kind = Kind::stop, .source = 2, .stopped_at = time_at(35)});
+    if (window == 11) {
+      EXPECT_THAT(last.spec.silent, testing::IsEmpty());
+      fenced.statements.push_back(stopped.state(Kind::hello, 0, 1, 0));
+    }
+    last = take_attendance(last.table, fenced);
+  }
+  EXPECT_OPEN_BUG(1193, last.spec.silent, testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace holdup::assembler
