@@ -168,6 +168,19 @@ def test_a_job_that_finalizes_has_ended_only_if_it_succeeds(bench: Bench, how: s
         assert not last["missing"]
 
 
+def test_a_program_that_embeds_python_outlives_its_traceback(bench: Bench) -> None:
+    python = subprocess.check_output(["pkg-config", "--cflags", "--libs", "python3-embed"], text=True).split()
+    bench.compile("mpicc.openmpi", "embeds_python.c", "-o", "embeds", *python)
+    environment = os.environ | SETTINGS | ON_THIS_MACHINE | recording(bench.job, bench.cluster.address)
+    command = ["timeout", "-k", "5", "100", *OPEN_MPI, "-n", "2", str(bench.directory / "embeds")]
+    with subprocess.Popen(command, env=environment, stdin=subprocess.PIPE) as job:
+        bench.cluster.wait_for_report(bench.job, lambda report: report["complete"])
+    assert job.returncode == 0
+    last = bench.cluster.wait_for_report(bench.job, lambda report: all(w.get("ended") for w in report["workers"]))
+    assert not last["missing"]
+
+
+UNWINDING_IS_UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the error may yet be caught")
 STATUS_IS_UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Python tells no hook its exit status")
 
 
@@ -176,12 +189,15 @@ STATUS_IS_UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason=
     [
         ("1 / 0", "pass"),
         ("1 / 0", "keeps_an_error()"),
+        ("1 / 0", "list(keeps_an_error_in_a_generator())"),
+        ("atexit.register(MPI.Finalize); 1 / 0", "atexit.register(MPI.Finalize)"),
         pytest.param("sys.exit(1)", "thinks_again()", marks=STATUS_IS_UNSEEN),
+        pytest.param("try: 1 / 0\n    finally: MPI.Finalize()", "MPI.Finalize()", marks=UNWINDING_IS_UNSEEN),
     ],
-    ids=["traceback", "kept", "status"],
+    ids=["traceback", "kept", "generator", "atexit", "status", "finally"],
 )
 def test_a_rank_that_raises_is_missing_while_the_others_go_on(bench: Bench, failing: str, succeeding: str) -> None:
-    script = f"""import sys
+    script = f"""import atexit, sys
 from mpi4py import MPI
 def thinks_again():
     try:
@@ -191,6 +207,11 @@ def thinks_again():
 def keeps_an_error():  # as pytest does
     try:
         1 / 0
+    except ZeroDivisionError:
+        sys.last_type, sys.last_value, sys.last_traceback = sys.exc_info()
+def keeps_an_error_in_a_generator():  # whose frame has no caller afterwards
+    try:
+        yield 1 / 0
     except ZeroDivisionError:
         sys.last_type, sys.last_value, sys.last_traceback = sys.exc_info()
 if MPI.COMM_WORLD.rank == 2:

@@ -4,7 +4,7 @@
 
 namespace holdup::mpi {
 
-// In a process that runs Python, has an `atexit` function note how the program ended.
+// In a Python program, has an `atexit` function note how the program ended.
 void watch_python();
 bool python_has_raised();
 
