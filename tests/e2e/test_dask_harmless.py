@@ -39,6 +39,13 @@ def test_an_argument_with_longer_texts_counts_as_more_input(tmp_path: Path) -> N
     assert growth and growth == pytest.approx(dict.fromkeys(growth, 4), rel=0.15)
 
 
+def test_measuring_plain_records_takes_few_calls_for_each_value(tmp_path: Path) -> None:
+    with Dask(conda("dask"), tmp_path / "dask", os.environ | FROM_CHECKOUT) as dask:
+        dask.start("calls", Path(__file__).with_name("dask_size_calls.py"))
+        assert dask.processes["calls"].wait(START_S) == 0, dask.log("calls")
+    assert 0 < int((tmp_path / "dask/calls.out").read_text()) < 2000
+
+
 @pytest.fixture(scope="module")
 def operators(tmp_path_factory: pytest.TempPathFactory) -> list[dict[str, list[str]]]:
     tmp_path = tmp_path_factory.mktemp("names")

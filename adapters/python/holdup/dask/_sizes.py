@@ -21,19 +21,22 @@ def input_bytes(task: Any) -> list[int]:
 
 
 def _bytes_of(value: Any, depth: int = 0, most: int = _MOST_PARTS) -> int:
-    if _is(value, "builtins", "bytes", "bytearray", "str"):
+    kind = type(value)  # most parts are of built-in types, which need no look-up
+    if kind is int or kind is float or kind is bool or value is None:
+        return kind.__basicsize__
+    if kind is str or kind is bytes or kind is bytearray:
         return sys.getsizeof(value)
+    samples = min(most, _SAMPLES if depth else _ARGUMENTS_PARTS)
+    if kind is list or kind is tuple:
+        spread = value[:: max(1, math.ceil(len(value) / samples))]
+        return sys.getsizeof(value) + _bytes_of_all(spread, len(value), depth, most)
+    if kind is dict or kind is set or kind is frozenset:
+        first = list(islice(value.values() if kind is dict else value, samples))
+        return sys.getsizeof(value) + _bytes_of_all(first, len(value), depth, most)
     if _is(value, "dask._task_spec", "DataNode"):
         return _bytes_of(value.value, depth, most)
     if _is(value, "dask._task_spec", "List", "Tuple", "Set", "Dict"):  # a collection that also holds a future
         return _bytes_of(value.args, depth, most)
-    samples = min(most, _SAMPLES if depth else _ARGUMENTS_PARTS)
-    if _is(value, "builtins", "list", "tuple"):
-        spread = value[:: max(1, math.ceil(len(value) / samples))]
-        return sys.getsizeof(value) + _bytes_of_all(spread, len(value), depth, most)
-    if _is(value, "builtins", "dict", "set", "frozenset"):
-        first = list(islice(value.values() if type(value) is dict else value, samples))
-        return sys.getsizeof(value) + _bytes_of_all(first, len(value), depth, most)
     if _is(value, "numpy", "ndarray"):
         cells = value.flat[:: value.size // _SAMPLED_CELLS | 1] if value.dtype.kind == "O" else ()
         return int(value.nbytes) + _bytes_of_all(cells, value.size, max(depth, _DEEPEST - 1), most)
@@ -41,7 +44,7 @@ def _bytes_of(value: Any, depth: int = 0, most: int = _MOST_PARTS) -> int:
         return sum(_bytes_of_block(block.values, len(value), depth) for block in value._mgr.blocks)
     if _is(value, "pyarrow", "Table", "RecordBatch", "ChunkedArray"):
         return int(value.nbytes)
-    return type(value).__basicsize__
+    return kind.__basicsize__
 
 
 def _bytes_of_all(sample: Any, count: int, depth: int, most: int) -> int:
