@@ -73,6 +73,16 @@ std::vector<std::string> keepers_of_part(const PinId& id, const std::vector<Peer
   return keepers;
 }
 
+// What a drain can try to save from a disk that has failed. Nothing else is read from it, as a read may hang.
+PinShelf last_copies(const PinShelf& failed, const std::vector<PeerShelf>& peers) {
+  PinShelf last(0);
+  for (const auto& pin : failed.pins()) {
+    if (std::ranges::none_of(peers, [&](const PeerShelf& each) { return each.shelf.covers(pin.first); }))
+      last.put({pin.first, pin.second});
+  }
+  return last;
+}
+
 }  // namespace
 
 bool is_keeper(const peer::Status& status, const std::string& job, WindowId onset, int teams) {
@@ -353,8 +363,22 @@ std::string Pinner::list_shelves(const peer::Status& status, const std::stop_tok
       }
     }
   }
+  for (const peer::PeerState& peer : status.peers) {
+    if (peer.live && peer.disk_failed && peer.draining && !stop.stop_requested()) list_last_copies(peer.address);
+  }
   shelves_at_ = Clock::now();
   return failure;
+}
+
+// If it does not answer, it is absent, and must not hold up the other copies. Its own list keeps it from being drained.
+void Pinner::list_last_copies(const std::string& failed) try {
+  if (failed == shelves_.front().peer) {
+    shelves_.front().shelf = last_copies(store_.shelf(), shelves_);
+  } else if (PinShelf last = last_copies(list_shelf({failed, credentials_}).shelf, shelves_); !last.pins().empty()) {
+    shelves_.push_back({.peer = failed, .shelf = std::move(last), .staying = false});
+  }
+} catch (const std::exception& error) {
+  spdlog::debug("cannot list the pins of {}: {}", failed, error.what());
 }
 
 bool Pinner::copy_missing(const peer::Status& status, Copying copying, const std::stop_token& stop) {

@@ -79,6 +79,7 @@ class Pinner {
   Need need_of(const std::string& job, WindowId onset, const Plan& planned, const peer::Status& status) const;
   // Returns why some live peer's could not be listed.
   std::string list_shelves(const peer::Status& status, const std::stop_token& stop);
+  void list_last_copies(const std::string& failed);
   // Makes some of this peer's share of the missing copies. Returns whether none was missing anywhere.
   bool copy_missing(const peer::Status& status, Copying copying, const std::stop_token& stop);
   // Deletes the pins that are leaving, but for those that another peer may still be about to copy.
