@@ -30,6 +30,9 @@ Listing them would give 60 more reports to every job whose processes are killed 
 
 **What is left of 1101.** A vouch that was made before `coordinate` is not recognised, so a jump forward puts it in doubt for 60 s.
 
+**The fix of 1101 can give a false `complete`.** A tester found that in 4 of about 740 restarts of a coordinator, with no jump. If the new one takes exactly as many nanoseconds from `coordinate` to its vouch as the old one did,
+peers take the new vouch for the old one, moved. Its unheard process is then never listed. `CoordinatorThatRestartsAlike.*` is the expected failure, and `RestartedCoordinator.*` is its control.
+
 **1110 is open.** In `simulate --elastic 7032`, a block is listed as `replaced` while coordinators restart several times a second, and the oracle sees no cause. It failed before these fixes too, and was not traced. `sim_open_1110_needless_doubt` is the expected failure.
 
 **1111.** A tester stepped the peers' date back by 300 s and put it right. A source does not move its next watermark back, but it moved it forward by the whole step, so its workers were `silent` for that long.

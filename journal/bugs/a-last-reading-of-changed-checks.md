@@ -35,6 +35,7 @@ Another model, which wrote none of them, read each changed or removed line of `t
 
 It also read the [new test of full old stores](1220-an-old-store-with-no-hole.md), which is as strict on the whole. Its limit on retired windows is looser as a count, five or six against four, and the same as a share of the store.
 But the stores are now exactly full, and a window before the hole must stay whole, so that limit can always fail.
+The changes for [1221](1221-a-test-needed-dasks-default-port.md) and [1222](1222-a-flood-that-came-too-late.md) touch only the set-up, and are as strict.
 
 ## Two judgements
 

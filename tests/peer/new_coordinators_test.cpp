@@ -225,5 +225,41 @@ TEST_F(Coordinated, TwoCoordinatorsMayVouchForOneProcess) {
   EXPECT_EQ(amiss_through(9), "6-9: 10 silent, 11 silent");
 }
 
+// Two coordinators in turn call `coordinate` and then vouch for one block, each for a process of its own.
+class RestartedCoordinator : public Elastic {
+ protected:
+  // The first waits 0.25 s between its calls.
+  bool lists_the_unheard_process(double wait) {
+    at(0.25);
+    driver.coordinate();
+    at(0.5);
+    driver.vouch(10, 10);
+    launch(run, {10});
+    at(2.5);
+    driver.finish();
+    Source& successor = launch(run, {0});
+    at(4.25);
+    successor.coordinate();
+    at(4.25 + wait);
+    successor.vouch(10, 10);
+    cut_off(launch(run, {11}));
+    return report(10).lists(10);
+  }
+};
+
+TEST_F(RestartedCoordinator, LeavesItsVouchInDoubt) { EXPECT_TRUE(lists_the_unheard_process(0.5)); }
+
+// The oracle sees the open bug too.
+class CoordinatorThatRestartsAlike : public RestartedCoordinator {
+  void TearDown() override {
+    EXPECT_THAT([this] { RestartedCoordinator::TearDown(); },
+                testing::ThrowsMessage<std::exception>(testing::HasSubstr("neither counted nor listed")));
+  }
+};
+
+TEST_F(CoordinatorThatRestartsAlike, LeavesItsVouchInDoubtToo) {
+  EXPECT_OPEN_BUG(1101, lists_the_unheard_process(0.25), true);
+}
+
 }  // namespace
 }  // namespace holdup::peer
