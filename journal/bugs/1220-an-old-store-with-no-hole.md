@@ -21,7 +21,7 @@ There was little to spare in any case. Sources send more third copies on busy co
 
 The limit is now a share, as room is made in logs of a 32nd of the budget, and those span more seconds in the larger store. One to three windows were lost in each of five runs, of about 45.
 
-**Tests.** It passed 15 of 15 runs, five at once on three cores. Three broken builds were run once each.
+**Tests.** It passed 20 of 20 runs: 19 with five or six tests at once on three cores, and one alone. Three broken builds were run once each.
 
 | the break | old test | new test |
 |---|---|---|

@@ -71,6 +71,14 @@ def test_a_second_launch_is_refused_until_the_first_is_gone(
     assert_replays(shared_cluster, "twice", tmp_path)
 
 
+def has_stalled(cluster: Cluster, job: str, window: int, worker: int, since_ns: int) -> bool:
+    """Whether one of its steps of 10 ms took over twice that, by the events that it has recorded since then."""
+    export = cluster.run("export", "--job", job, "--from", window, "--to", window + 1, "--format=jsonl", "--out=-")
+    events = map(json.loads, export.stdout.splitlines())
+    own = [each for each in events if each.get("worker") == worker and each.get("t", 0) >= since_ns]
+    return any(each["ev"] == "run" and after["t"] - each["t"] > 20_000_000 for each, after in zip(own, own[1:]))
+
+
 @pytest.mark.parametrize("job, lasting, generation", [("relaunched", [], 2), ("restarted", ["0", "1", "2"], 1)])
 def test_a_process_that_takes_over_is_not_blamed_for_the_gap(
     shared_cluster: Cluster, launch: Launch, job: str, lasting: list[str], generation: int
@@ -82,13 +90,20 @@ def test_a_process_that_takes_over_is_not_blamed_for_the_gap(
     complete_from_now_on(shared_cluster, job)
     killed.kill()
     time.sleep(2)
+    launched_ns = time.time_ns()
     heir = launch(job, *only)
     report = shared_cluster.wait_for_report(
         job, lambda report: report["complete"] and f"[{heir.pid}]" in report["workers"][3].get("process", "")
     )
     assert report["generation"] == generation
     gaps = [report for report in shared_cluster.reports(job) if report["missing"]]
-    assert all(f"[{heir.pid}]" not in json.dumps(each["verdict"]) for each in gaps)
+    for gap in gaps:
+        verdict = dict(gap["verdict"])
+        for note in verdict.pop("notes", []):
+            if f"[{heir.pid}]" in json.dumps(note):  # on busy cores it may earn that by its own steps
+                assert not note["confirmed"], note
+                assert has_stalled(shared_cluster, job, gap["window"], note["worker"], launched_ns), note
+        assert f"[{heir.pid}]" not in json.dumps(verdict), verdict
     # An heir that starts in a window's first slice runs throughout it, and only its forerunner is listed there.
     names = [each["workers"][one["worker"]] for each in gaps for one in each["missing"] if one["reason"] == "silent"]
     assert names and f"[{heir.pid}]" not in json.dumps(names)
