@@ -12,6 +12,9 @@ Links already had a floor for what a wake-up may take, and calls had none.
 **Fix.** Take a job that keeps up, has its usual throughput and tells no latency. Where its paths have grown by less than 15 ms, and by less than the time between its outputs, that is no sure harm, and calls of under 15 ms are no new suspect.
 `WakeUps.CallsThatTakeAFewMillisecondsMore*` failed before the fix, for one caller and for all. The other `WakeUps` tests show what is still named. Both recordings now have no false alarm.
 
+**Runs.** After the fix, 12 runs of the benchmark had all 96 owed windows right, and no mistake in 120 healthy ones. The judge before the fix raises two false alarms on those recordings.
+Three more runs, beside bursts of other work on the cores, had no mistake with either judge, so they say nothing of the fix. No run had as much steal as the one in CI.
+
 **Cost.** In such a job, a dependency that slows by a few milliseconds is not named unless outputs tell `input_t`. The grades of the 96 traces did not change. Of 400 random jobs, one fault was named or confirmed a window later.
 
 **Wrong guesses.** I first thought that the verdict was true, and that the benchmark had missed the harm because its usual includes the windows that it grades. The job's latency by the second showed otherwise.
