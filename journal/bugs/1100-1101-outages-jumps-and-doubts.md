@@ -30,8 +30,10 @@ Listing them would give 60 more reports to every job whose processes are killed 
 
 **What is left of 1101.** A vouch that was made before `coordinate` is not recognised, so a jump forward puts it in doubt for 60 s.
 
-**The fix of 1101 can give a false `complete`.** A tester found that in 4 of about 740 restarts of a coordinator, with no jump. If the new one takes exactly as many nanoseconds from `coordinate` to its vouch as the old one did,
-peers take the new vouch for the old one, moved. Its unheard process is then never listed. `CoordinatorThatRestartsAlike.*` is the expected failure, and `RestartedCoordinator.*` is its control.
+**The fix of 1101 could give a false `complete`.** A tester found that in 4 of about 740 restarts of a coordinator, with no jump. If the new one took exactly as many nanoseconds from `coordinate` to its vouch as the old one did,
+peers took the new vouch for the old one, moved. Its unheard process was then never listed (1264).
+Both had counted their vouches from 1. A coordinator now starts its count at one of 32,749 numbers, chosen by the nanosecond of its call, so the coincidence is that much rarer, but not impossible.
+A wider range or an identifier would make every stored vouch larger. `RestartedCoordinator.DoesSoThoughItTakesAsLongAsTheLast` was the expected failure.
 
 **1110 is open.** In `simulate --elastic 7032`, a block is listed as `replaced` while coordinators restart several times a second, and the oracle sees no cause. It failed before these fixes too, and was not traced. `sim_open_1110_needless_doubt` is the expected failure.
 

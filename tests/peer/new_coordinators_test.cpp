@@ -249,17 +249,7 @@ class RestartedCoordinator : public Elastic {
 
 TEST_F(RestartedCoordinator, LeavesItsVouchInDoubt) { EXPECT_TRUE(lists_the_unheard_process(0.5)); }
 
-// The oracle sees the open bug too.
-class CoordinatorThatRestartsAlike : public RestartedCoordinator {
-  void TearDown() override {
-    EXPECT_THAT([this] { RestartedCoordinator::TearDown(); },
-                testing::ThrowsMessage<std::exception>(testing::HasSubstr("neither counted nor listed")));
-  }
-};
-
-TEST_F(CoordinatorThatRestartsAlike, LeavesItsVouchInDoubtToo) {
-  EXPECT_OPEN_BUG(1101, lists_the_unheard_process(0.25), true);
-}
+TEST_F(RestartedCoordinator, DoesSoThoughItTakesAsLongAsTheLast) { EXPECT_TRUE(lists_the_unheard_process(0.25)); }
 
 }  // namespace
 }  // namespace holdup::peer

@@ -179,6 +179,21 @@ TEST_F(UnsoundDisks, OneThatHasFailedIsDrainedThoughThoseFullPeersHaveRestartedI
   EXPECT_OPEN_BUG(1015, run_until([&] { return drained("d"); }, 90 * kSecond), true);
 }
 
+TEST_F(UnsoundDisks, OneThatHasFailedIsDrainedOntoAPeerThatJoinedAnIdleCluster) {
+  retention.bytes = 16 * kKiB;
+  run_on({{"a", 200}, {"b", 200}, {"c", 200}});
+  fail_disk_of("c");
+  EXPECT_THROW(peers.at("c").reports.read("job", 0, 1), Error);
+  world.run_for(40 * kSecond);
+  ending = true;
+  world.run_for(30 * kSecond);
+  ASSERT_GT(peers.at("a").reports.range("job")->first, peers.at("c").reports.range("job")->last);
+  start("d");
+  world.run_for(10 * kSecond);
+  drain("c");
+  EXPECT_OPEN_BUG(1262, run_until([&] { return drained("c"); }, 60 * kSecond), true);
+}
+
 TEST_F(UnsoundDisks, OneThatHasFailedIsNotDrainedOfReportsThatOthersWouldKeep) {
   start("d");
   retention.bytes = 16 * kKiB;

@@ -5,10 +5,19 @@
 #include "base/limits.hpp"
 
 namespace holdup::client {
+namespace {
+
+// A prime, so that a coarse clock reaches every remainder. It is small, as larger serials take more room in the ledger.
+constexpr Nanos kFirstSerials = 32'749;
+
+}  // namespace
 
 void Vouches::coordinate(Nanos from) {
   coordinating_ = true;
   sure_from_ = from;
+  // Peers recognise a vouch that a clock's jump has moved by its serial and its distance from this call. A coordinator
+  // that restarts may repeat the distance, so it must not count from the same number.
+  made_ += static_cast<std::uint32_t>(from % kFirstSerials);
 }
 
 void Vouches::vouch(WorkerId first, std::uint32_t count, Nanos at) {
