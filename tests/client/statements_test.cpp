@@ -395,6 +395,21 @@ TEST_F(Stating, AJumpThatIsUndoneLeavesTheWatermarksOnTime) {
   EXPECT_THAT(watermarked(), testing::Contains(5));
 }
 
+TEST_F(Stating, AJumpThatIsUndonePutsOffNoFailureThatCameMeanwhile) {
+  const segment::Key life = open(0);
+  keep_up(25);
+  courier->restamp(-3000, {});
+  courier->fail(life, now() - 300 * kSecond);
+  running.erase(life);
+  courier->restamp(3000, {});
+  keep_up(30);
+  EXPECT_EQ(cluster.stated.back().kind, kWatermark);
+  EXPECT_THAT(cluster.stated.back().lives, ElementsAre(Field(&wire::Life::state, LifeState::failed)));
+  courier->close(now());
+  keep_up(20);
+  EXPECT_THAT(cluster.statements(kGoodbye), SizeIs(1));
+}
+
 TEST_F(Stating, ADismissalIsStatedThoughTheClockHasJumpedBack) {
   open(0);
   courier->vouches().vouch(10, 10, now());

@@ -286,14 +286,27 @@ void Source::note_filed(const wire::Statement& statement, WindowId window) {
   lossy_.erase(lossy_.begin(), lossy_.lower_bound(statement.window));
 }
 
+// After a jump back, an end or a close is held in the next window, which is then ahead of the clock. A jump forward
+// moves it only as far as it moves the clock, so that it still follows all that came before.
+std::function<SliceId(SliceId)> Source::mover(SliceId slices) const {
+  const bool makes_up = slices > 0 && cut_before_ != 0 && window_of(cut_before_) < next_;
+  const auto held = slices_.lower_bound(first_slice(next_));
+  const SliceId reached = std::max(cut_before_, held == slices_.begin() ? 0 : std::prev(held)->first);
+  return [=, held_from = first_slice(next_)](SliceId slice) {
+    return makes_up && slice >= held_from ? std::max(slice, reached + slices) : slice + slices;
+  };
+}
+
 // What was folded may have been stated, and then keeps its times. The windows that a jump forward passes over get no
 // watermark, since the events that were dropped may belong to any of them.
 void Source::move_by(SliceId slices, WindowId sent_before) {
-  const auto move = [slices](Life& life) {
-    life.changed_in += slices;
+  const std::function<SliceId(SliceId)> moved_slice = mover(slices);
+  const auto move = [&](Life& life) {
+    life.changed_in = moved_slice(life.changed_in);
     if (life.incarnation == 0) return;
+    const SliceId last = slice_at(life.stated.until);
     life.stated.began += slices * kSliceLength;
-    life.stated.until += slices * kSliceLength;
+    life.stated.until = std::max(life.stated.began, life.stated.until + (moved_slice(last) - last) * kSliceLength);
     life.cut_to += slices;
   };
   const auto moved = [slices](WindowId window) { return window_of(first_slice(window) + slices); };
@@ -303,11 +316,14 @@ void Source::move_by(SliceId slices, WindowId sent_before) {
   }
   latest_ = folded_;
   for (auto& [slice, contents] : std::exchange(slices_, {})) {
+    Slice& place = slices_[moved_slice(slice)];
+    std::ranges::copy(contents.segments, std::back_inserter(place.segments));
+    std::ranges::copy(contents.shed, std::back_inserter(place.shed));
     for (auto& [worker, life] : contents.changes) {
       move(life);
       keep_later(latest_, life);
+      keep_later(place.changes, life);
     }
-    slices_.emplace(slice + slices, std::move(contents));
   }
   if (!lossy_.empty()) {
     const WindowId oldest = *lossy_.begin();
@@ -322,7 +338,10 @@ void Source::move_by(SliceId slices, WindowId sent_before) {
               ? std::max(moved_next, std::min(std::max(next_, previewed_before_), sent_before))
               : window_of(slices_.begin()->first);
   cut_before_ = cut_before_ == 0 ? 0 : cut_before_ + slices;
-  if (last_) last_ = std::max({moved(*last_), next_, slices_.empty() ? 0 : window_of(slices_.rbegin()->first)});
+  if (last_) {
+    last_ = std::max(
+        {window_of(moved_slice(first_slice(*last_))), next_, slices_.empty() ? 0 : window_of(slices_.rbegin()->first)});
+  }
   if (WindowId& first = identity_.first_window; first != 0) first = std::min(first, moved(first));
   untold_from_ = untold_from_ && !registered() ? std::optional(moved(*untold_from_)) : std::nullopt;
   given_up_ = untold_from_ ? next_ - 1 : -1;

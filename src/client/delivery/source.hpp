@@ -14,6 +14,7 @@
 //  6. If a window lacks both events and its watermark, a hello is filed under it or before it, unless it is sealed.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -95,6 +96,7 @@ class Source {
   };
 
   static void keep_later(Lives& lives, const Life& life);
+  std::function<SliceId(SliceId)> mover(SliceId slices) const;
   void reach_back(WindowId window);
   void change(const Life& life, SliceId slice);
   void finish(segment::Key key, wire::LifeState state, Nanos at);

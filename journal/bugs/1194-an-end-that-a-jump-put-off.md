@@ -1,0 +1,11 @@
+# 1194: a clock that was put right moved a failure into the future
+
+**Found by** a tester of the core (a model), with `date_put_right_leaves_ends_in_the_future`. The peers' date stepped back by 300 s, a worker was abandoned, and the date was put right.
+The worker was then in no list, and 46 of 46 reports were falsely `complete`. A process that closed in those minutes timed out and was `silent`.
+
+**Cause.** After a jump back, a source's next window is ahead of its clock, and an end is dated no earlier than that window. The jump forward moved such an end by the whole step.
+[The fix of 1111](1100-1101-outages-jumps-and-doubts.md) had mended this for the next window alone, and nobody had looked for the same mistake beside it.
+
+**Fix.** One function now moves every slice. What was held in the next window moves only as far as the clock does, which keeps the order of a life's changes. Slices that come to coincide are merged. It costs nothing.
+
+**Test.** `Stating.AJumpThatIsUndonePutsOffNoFailureThatCameMeanwhile` stated the worker as running before the fix.
