@@ -12,6 +12,9 @@ and a 16-bit field supplied the rest. We had reasoned that such a word is there 
 
 **Cost.** An exit handler that lacks unwinding tables hides a failing status again, as in 2a8abeb7.
 
+**What failed.** A tester of the fix (a model) crashed 12 of 24 such jobs on a coroutine's stack, with `end_on_coroutine_crashes_again`. I had taken any frame just below the thread's descriptor for the thread's own,
+but `malloc` maps a large block just below the main thread's. The descriptor now counts only for other threads, and only if no guard page lies between. `ExitDetector.ACoroutinesStack*` crashed before that, and the script passes.
+
 **Rejected.** Demanding the exact return address, or a second word beside it, only makes the mistake rarer, and rests on how the C library is compiled. A time limit on the put-off end would end workers during a slow exit.
 
-**Left.** On a coroutine's stack, or below the first 1 MiB of a thread's, such a word within 32 KiB is still believed. `ExitDetector.NorIsItDeepInAStack` is its expected failure.
+**Left.** On a coroutine's stack, or below the first 1 MiB of a thread's, such a word is still believed, and the tester's job on a coroutine still cannot open its worker again. `ExitDetector.DataDeepInAStackIsNoExit` is its expected failure.

@@ -2,8 +2,11 @@
 
 #include <dlfcn.h>
 #include <gnu/lib-names.h>
+#include <pthread.h>
+#include <sys/mman.h>
 
 #include <array>
+#include <csetjmp>
 #include <cstdint>
 #include <thread>
 
@@ -27,7 +30,41 @@ TEST(ExitDetector, DataThatPointsIntoExitIsNoExit) {
   std::thread([] { EXPECT_FALSE(ask_below_words_that_point_into_exit()); }).join();
 }
 
-TEST(ExitDetector, NorIsItDeepInAStack) {
+#if defined(__x86_64__) && !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+// Calls it on a stack that ends in a dummy return address, as those of coroutine libraries do.
+void ask_in_coroutine(char* end_of_stack) {
+  static std::jmp_buf scheduler;
+  void (*const task)() = [] {
+    ask_below_words_that_point_into_exit();
+    _longjmp(scheduler, 1);
+  };
+  if (_setjmp(scheduler) != 0) return;
+  auto* const top = reinterpret_cast<std::uint64_t*>(end_of_stack) - 17;
+  *top = 0xdeaddeaddeaddead;
+  asm volatile("mov %0, %%rsp; jmp *%1" : : "r"(top), "r"(task) : "memory");
+}
+
+TEST(ExitDetector, ACoroutinesStackJustBelowAThreadsIsNotUnwound) {
+  constexpr std::size_t kStack = 256 << 10, kGuard = 4096;
+  auto* const all = static_cast<char*>(
+      mmap(nullptr, 2 * kStack + kGuard, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  ASSERT_EQ(mprotect(all + kStack, kGuard, PROT_NONE), 0);
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setstack(&attributes, all + kStack + kGuard, kStack);
+  const auto run = [](void* end_of_stack) {
+    ask_in_coroutine(static_cast<char*>(end_of_stack));
+    return end_of_stack;
+  };
+  pthread_t thread = 0;
+  ASSERT_EQ(pthread_create(&thread, &attributes, run, all + kStack), 0);
+  void* returned = nullptr;
+  pthread_join(thread, &returned);
+  EXPECT_EQ(returned, all + kStack);
+}
+#endif
+
+TEST(ExitDetector, DataDeepInAStackIsNoExit) {
   std::array<volatile char, 2'000'000> buffer{};
   EXPECT_OPEN_BUG(1191, ask_below_words_that_point_into_exit(), false);
   EXPECT_EQ(buffer[buffer.size() / 2], 0);

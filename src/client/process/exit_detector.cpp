@@ -14,7 +14,6 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
-#include <optional>
 #include <span>
 
 namespace holdup::client {
@@ -41,26 +40,35 @@ class FunctionCode {
 // A program's own `exit` may be only a stub that jumps there.
 const FunctionCode kExit(dlsym(dlopen(LIBC_SO, RTLD_LAZY | RTLD_NOLOAD), "exit"));
 
-// The main thread's stack ends with what the kernel put there, and another's with its descriptor.
-std::optional<std::size_t> own_stack_above(const void* frame) {
-  for (const std::uintptr_t end : {getauxval(AT_RANDOM), pthread_self()}) {
-    if (const std::size_t size = end - reinterpret_cast<std::uintptr_t>(frame); size <= kDeepestExitBytes) return size;
-  }
-  return std::nullopt;
+struct Stack {
+  std::size_t size = kDeepestInCoroutine;  // above a frame
+  bool is_the_threads = false;
+};
+
+// The main thread's stack ends with what the kernel put there, and another's with its descriptor. The main thread's
+// descriptor may lie above any mapping, but it is also that of a child that another thread has forked.
+Stack stack_above(const void* frame) {
+  const auto distance_to = [frame](std::uintptr_t end) { return end - reinterpret_cast<std::uintptr_t>(frame); };
+  if (const std::size_t size = distance_to(getauxval(AT_RANDOM)); size <= kDeepestExitBytes) return {size, true};
+  if (const std::size_t size = distance_to(pthread_self()); size <= kDeepestExitBytes)
+    return {size, gettid() != getpid()};
+  return {};
 }
 
-bool points_into_exit(char* stack, std::size_t size) {
+// A stack that a guard page cuts short was not the thread's after all.
+bool points_into_exit(char* frame, Stack& stack) {
   std::array<std::uintptr_t, 256> words{};
   const pid_t thread = gettid();
-  for (std::size_t offset = 0; offset < size; offset += sizeof words) {
+  bool found = false;
+  for (std::size_t offset = 0; offset < stack.size; offset += sizeof words) {
     // Nothing says where the stack ends, so the kernel is left to read it.
-    const iovec to{words.data(), sizeof words}, from{stack + offset, sizeof words};
+    const iovec to{words.data(), sizeof words}, from{frame + offset, sizeof words};
     const std::size_t bytes = std::max<ssize_t>(process_vm_readv(thread, &to, 1, &from, 1, 0), 0);
     const auto is_in_exit = [](std::uintptr_t word) { return kExit.has_return_address(word); };
-    if (std::ranges::any_of(std::span(words).first(bytes / sizeof(std::uintptr_t)), is_in_exit)) return true;
-    if (bytes < sizeof words) break;
+    found |= std::ranges::any_of(std::span(words).first(bytes / sizeof(std::uintptr_t)), is_in_exit);
+    if (bytes < sizeof words && offset + bytes < stack.size) stack = {offset + bytes, false};
   }
-  return false;
+  return found;
 }
 
 bool unwinds_to_exit() {
@@ -78,8 +86,8 @@ bool unwinds_to_exit() {
 
 bool is_called_from_exit() {
   char* const frame = static_cast<char*>(__builtin_frame_address(0));
-  const std::optional<std::size_t> own = own_stack_above(frame);
-  return points_into_exit(frame, own.value_or(kDeepestInCoroutine)) && (!own || unwinds_to_exit());
+  Stack stack = stack_above(frame);
+  return points_into_exit(frame, stack) && (!stack.is_the_threads || unwinds_to_exit());
 }
 
 }  // namespace holdup::client
