@@ -15,7 +15,11 @@ Links already had a floor for what a wake-up may take, and calls had none.
 **Runs.** After the fix, 12 runs of the benchmark had all 96 owed windows right, and no mistake in 120 healthy ones. The judge before the fix raises two false alarms on those recordings.
 Three more runs, beside bursts of other work on the cores, had no mistake with either judge, so they say nothing of the fix. No run had as much steal as the one in CI.
 
-**Cost.** In such a job, a dependency that slows by a few milliseconds is not named unless outputs tell `input_t`. The grades of the 96 traces did not change. Of 400 random jobs, one fault was named or confirmed a window later.
+**What it broke.** A tester of the fix (a model) slowed a dependency from 0.5 to 13 ms over two minutes, with `dependency_slows_by_degrees_all_clear`, and got only all-clears. The excused windows were learnt as the usual, so the 15 ms moved with the fault.
+Now such windows teach nothing, and the excuse ends after 20 of them in a row. `WakeUps.DoNotExcuseCallsThatGrowByDegrees` failed before that.
+Two other forms failed that test. One bounded the paths' whole length, and the other held back only the naming; in both the usual had crept along before the bound was reached.
+
+**Cost.** In such a job, a dependency that slows by a few milliseconds is named 20 s later, unless outputs tell `input_t`. The grades of the 96 traces did not change. Of 400 random jobs, one fault was named or confirmed a window later.
 
 **Wrong guesses.** I first thought that the verdict was true, and that the benchmark had missed the harm because its usual includes the windows that it grades. The job's latency by the second showed otherwise.
 The first fix took 15 ms off every rise in latency, which gave an all-clear to a job that was still catching up. `NarrowAnswers` caught that.

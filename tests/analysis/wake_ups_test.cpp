@@ -12,25 +12,30 @@ struct Lookups {
   WorkerId only = 0;  // the one scorer that is slower, or 0 if all are
   Nanos longer_run = 0;
   Nanos every = ms(30);
+  int ramp = 0;                      // the windows over which the calls get longer
+  int calls = 1;                     // for a batch
   bool outputs_each_result = false;  // or else only the last of every third batch
 
   std::set<std::string> answers_from(std::size_t window) const {
     constexpr WorkerId kSink = 4;
-    constexpr int kWindows = 21;
+    const int windows = 21 + ramp;
     Script script(kSink + 1);
     for (WorkerId id = 1; id <= kSink; ++id) script.wait(id, 0);
-    for (Nanos now = 0, batch = 0; now < kWindows * kSecond; now += every, ++batch) {
+    for (Nanos now = 0, batch = 0; now < windows * kSecond; now += every, ++batch) {
       script.run(0, now, "read", 300);
       script.wait(0, now + kHop);
       std::map<Nanos, WorkerId> results;
       for (WorkerId id = 1; id < kSink; ++id) {
         const bool late = now >= kOnset && (only == 0 || only == id);
-        const Nanos called = now + ms(2) + (late ? longer_run : 0) + (id + batch) % 3 * kHop / 5;
-        const Nanos answered = called + kQuickCall + (late ? longer : 0);
+        const Nanos added = ramp == 0 ? longer : std::min(longer, longer * ((now - kOnset) / kSecond) / ramp);
+        Nanos answered = now + ms(2) + (late ? longer_run : 0) + (id + batch) % 3 * kHop / 5 - 1;
         script.message(0, now + kHop / 2, id, now + 2 * kHop);
         script.run(id, now + 2 * kHop, "score", 100);
-        script[id].lines.push_back({called, Kind::wait, script.op("score"), script.op("postgres")});
-        script.run(id, answered, "score");
+        for (int call = 0; call < calls; ++call) {
+          script[id].lines.push_back({++answered, Kind::wait, script.op("score"), script.op("postgres")});
+          answered += kQuickCall + (late ? added : 0);
+          script.run(id, answered, "score");
+        }
         script.wait(id, answered + 2);
         results[answered + 1] = id;
       }
@@ -42,7 +47,7 @@ struct Lookups {
         script.wait(kSink, time + kHop + kHop / 10);
       }
     }
-    return answers(reports(script, kWindows), window);
+    return answers(reports(script, windows), window);
   }
 };
 
@@ -56,6 +61,11 @@ TEST(WakeUps, CallsThatTakeAFewMillisecondsMoreAreNoHarmToAJobWithTimeToSpare) {
 TEST(WakeUps, CallsThatTakeLongerThanAWakeUpAreNamed) {
   EXPECT_THAT(Lookups{.longer = ms(20)}.answers_from(13), ElementsAre("slower slow_dependency postgres"));
   EXPECT_THAT((Lookups{.longer = ms(20), .only = 2}.answers_from(13)), ElementsAre("slower slow_dependency 2"));
+}
+
+TEST(WakeUps, DoNotExcuseCallsThatGrowByDegrees) {
+  EXPECT_THAT((Lookups{.longer = ms(12), .every = ms(200), .ramp = 120, .calls = 4}.answers_from(45)),
+              ElementsAre("slower slow_dependency postgres"));
 }
 
 // Where results come this often, nothing holds them back, so the paths are the whole of the latency.

@@ -156,11 +156,18 @@ void excuse_displaced_work(const Past& next, WorkExcess& work) {
   });
 }
 
-// A call wakes a thread at each end. As with a link, what that may take is no fault unless the job suffers from it.
-bool is_only_slow_to_wake(const Case& now, const Symptom& symptom, const Finding& suspect) {
-  return symptom.within_a_wake_up && suspect.culprit.kind == Trouble::slow_dependency && suspect.fresh > 0 &&
-         !is_standing(suspect) && suspect.evidence.measure == "ns_per_run" &&
-         suspect.evidence.value / 1000 < kScheduling && !now.accuses(suspect.culprit);
+// A call wakes a thread at each end, and machines have spells in which that is slow. What outlasts a spell is a fault.
+void excuse_slow_wake_ups(const Case& now, const Symptom& symptom, std::vector<Finding>& suspects, Past& next) {
+  const auto may_be_one = [&](const Finding& suspect) {
+    return suspect.culprit.kind == Trouble::slow_dependency && suspect.fresh > 0 && !is_standing(suspect) &&
+           suspect.evidence.measure == "ns_per_run" && suspect.evidence.value / 1000 < kScheduling &&
+           !now.accuses(suspect.culprit);
+  };
+  const auto matters = [&](const Finding& suspect) { return may_be_one(suspect) && suspect.fresh > kAllowance; };
+  int& windows = next.work.slow_wake_ups;
+  const bool goes_on = (symptom.within_a_wake_up || windows == kLasting) && std::ranges::any_of(suspects, matters);
+  windows = goes_on ? std::min(windows + 1, kLasting) : 0;
+  if (symptom.within_a_wake_up) std::erase_if(suspects, may_be_one);
 }
 
 }  // namespace
@@ -198,7 +205,7 @@ std::vector<Finding> find_suspects(const Case& now, const Symptom& symptom, Past
     find_cause(now, suspect);
     suspect.guessed |= suspect.culprit.is_link() && suspect.direction_unsure && !was_confirmed(now, suspect);
   }
-  std::erase_if(suspects, [&](const Finding& f) { return is_only_slow_to_wake(now, symptom, f); });
+  excuse_slow_wake_ups(now, symptom, suspects, next);
   if (!now.shows_loads()) std::erase_if(suspects, [](const Finding& f) { return f.cause == Cause::more_work; });
   if (const auto network = find_slow_collectives(now, symptom, suspects, next)) suspects.push_back(*network);
   if (const std::optional<Finding> shrunk = find_shrunk_stage(now, symptom, next)) suspects.push_back(*shrunk);

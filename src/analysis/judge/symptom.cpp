@@ -255,7 +255,8 @@ void measure_speed(const Case& now, Past& next, Symptom& symptom) {
     // Paths leave out the input's wait for its batch, so slow wake-ups may double them and hardly delay a result.
     const Nanos growth = times(change->usual, change->factor) - change->usual;
     symptom.within_a_wake_up = now.keeps_up && !symptom.told_latency && symptom.throughput >= kFlatOut &&
-                               growth < std::min(output_interval(now), kScheduling);
+                               growth < std::min(output_interval(now), kScheduling) &&
+                               now.before.work.slow_wake_ups < kLasting;
     if (symptom.within_a_wake_up) surely_later = 0;
   }
   if (slower + later == 0) return;
