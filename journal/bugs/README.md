@@ -5,31 +5,32 @@ The testers are models. The README's known issues name the expected failure of e
 
 ## The bugs of 2a8abeb7
 
-These are fixed, each as the file with its number says. Bugs from 700 on were found in the work since 2a8abeb7, and 780, 784, 801, 806, 813, 815 to 819, 821, 824 to 826, 1001, 1011, 1016, five of 1020 to 1029, 1060 to 1065, 1120 and 1182 were caused by it. So were some of 1100 to 1112, whose file says which.
+These are fixed, each as the file with its number says. Bugs from 700 on were found in the work since 2a8abeb7, and 780, 784, 801, 806, 813, 815 to 819, 821, 824 to 826, 1001, 1011, 1016, five of 1020 to 1029, 1060 to 1065, 1120, 1182, 1191, 1192, 1194, 1240, 1241, 1243, 1244, 1263 and 1264 were caused by it. So were some of 1100 to 1112, whose file says which.
 [The last check](the-last-check-since-2a8abeb7.md) has what was run at the end, and [another file](what-the-fixes-since-2a8abeb7-cost.md) what the fixes cost.
 
 | kind | fixed |
 |---|---|
-| Stored data | 306, 401 to 411, 601 to 608, 622, 740 to 745, 815, 823 to 825, 920, 922, 923, 940, 1008, 1009, 1014, 1066, 1160, 1162, 1163, and most of 1015. So are 301, 305 and 822, except from disk images. 302 and 304 were no losses. |
-| Missing workers | 307, 310, 421 to 429, 627, 700, 816, 900 to 906, 1006, 1011, 1013, 1016, 1060, 1100, 1101, 1106 to 1109, 1111, and most of 309. 308 and 347 no longer show, but their seeds tell other stories now. |
+| Stored data | 306, 401 to 411, 601 to 608, 622, 740 to 745, 815, 823 to 825, 920, 922, 923, 940, 1008, 1009, 1014, 1066, 1160, 1162, 1163, 1260, 1261, 1263, and most of 1015. So are 301, 305 and 822, except from disk images. 302 and 304 were no losses. |
+| Missing workers | 307, 310, 421 to 429, 627, 700, 816, 900 to 906, 1006, 1011, 1013, 1016, 1060, 1100, 1101, 1106 to 1109, 1111, 1192, 1194, 1241, 1243, and most of 309 and 1242. 1264 is some 30,000 times rarer, but not impossible. 308 and 347 no longer show, but their seeds tell other stories now. |
 | Peers | 313, 320, 441 to 448, 621, 623, 625, 626, 720 to 722, 807, 808, 820, 941, 942, 944, 1182, 326 with 1010, and most of 319, 321, 624, 628 and 943. So is the collapse of 449, 314 and 303, as far as 450 jobs on three cores show. |
-| Harm to the job | 315, 461 to 464, 466 to 471, 611 to 617, 760, 801, 803 to 806, 809, 817 to 819, 821, 826, 860, 1000, 1001, 1050, 1063, 1184, and most of 465, 1064 and 1120. The timed script of 805 has not passed on the final code. |
-| Answers | 333, 501 to 514, 516 to 518, 520, 618, 780 to 785, 802, 810, 811, 813, 814, 840, 961, 962, 966, 975, 976, 978, 979, 1004, 1005, 1012, 1020 to 1026, 1028, 1029, 1041, 1042, 1061, 1062, 1065, 1180 and 1181, and parts of 331, 332, 334 to 337, 339, 340, 343 to 345, 348, 515, 519, 967, 977, 1002, 1003, 1027, 1040 and 1121. |
+| Harm to the job | 315, 461 to 464, 466 to 471, 611 to 617, 760, 801, 803 to 806, 809, 817 to 819, 821, 826, 860, 1000, 1001, 1050, 1063, 1184, 1240, and most of 465, 1064, 1120, 1191 and 1244. The timed script of 805 has not passed on the final code. |
+| Answers | 333, 501 to 514, 516 to 518, 520, 618, 780 to 785, 802, 810, 811, 813, 814, 840, 961, 962, 966, 975, 976, 978, 979, 1004, 1005, 1012, 1020 to 1026, 1028, 1029, 1041, 1042, 1061, 1062, 1065, 1180, 1181, 1190 and 1200, and parts of 331, 332, 334 to 337, 339, 340, 343 to 345, 348, 515, 519, 967, 977, 1002, 1003, 1027, 1040 and 1121. |
 | The page, the chart and the manual | 350 to 352, 531 to 538, and 540. |
-| Tests | 358, 362, 921, 1051, 1103, and parts of 359, 360 and 364. 968 is a false alarm of a check. |
+| Tests | 358, 362, 921, 1051, 1103, 1220 to 1223, and parts of 359, 360 and 364. 968 is a false alarm of a check. |
 
 These are open, the worst of each kind first.
 
 | bug | what is left |
 |---|---|
 | 309, 1105 | False `complete`. A new coordinator repeats an earlier vouch's block and means another process, which is listed for only 60 s. Or all processes fall silent after their coordinator has closed, and only some return. |
-| 301, 305, 822 | A restore from disk images is not told from a power cut. No fix has been tried, and only 822 has an expected failure. |
+| 301, 305, 822 | A restore from disk images is not told from a power cut. No fix has been tried. |
 | 1161, 1183 | Pins past full quotas can lack copies under Healthy. In one seed, a full disk beside a nearly full store raises the floor too far. |
-| 343, 344, 348, 960, 963, 1002, 1003, 1064, 1121 | False all-clears or clean ends: small or gradual losses, 344's cut in SQL and its stop under high availability, mpi4py's `sys.exit`, two forms of Flink's requests, one of `sigwait`, and Dask keys that name a tenant. |
-| 331, 332, 334 to 342, 345, 346, 519, 812, 964, 965, 967, 977, 1027, 1040, 1122, 1185 | Wrong or late answers, and pages for healthy jobs. Two of 96 traces miss the bar. No fix of 1122 or 1185 has been tried, and 1185 and the rest of 1027 have no expected failure. |
-| 1102, 1104, 1110, 1112 | Processes are listed without need, after coordinators overlap or a coordinator's clock jumps. |
+| 343, 344, 348, 960, 963, 1002, 1003, 1064, 1121, 1195, 1242 | False all-clears or clean ends: small or gradual losses, an elastic job's lost sinks, 344's cut in SQL and its stop under high availability, mpi4py's `sys.exit` and `finally`, two forms of Flink's requests, one of `sigwait`, and Dask keys that name a tenant. |
+| 331, 332, 334 to 342, 345, 346, 519, 812, 964, 965, 967, 977, 1027, 1040, 1122, 1185, 1196 | Wrong or late answers, and pages for healthy jobs. Two of 96 traces miss the bar. No fix of 1122, 1185 or 1196 has been tried. |
+| 1102, 1104, 1110, 1112, 1193 | Processes are listed without need, after coordinators overlap, a coordinator's clock jumps, or a hello comes after a stop. |
+| 1191, 1244 | On a coroutine's stack, data can be taken for a call of `exit`. Very short Dask tasks with keys of their own are slowed, which has no expected failure. |
 | 465, 1120 | A SIGTERM from `pthread_kill`, or from `raise` in code that is not linked with the library, reads as a crash, which it did not in 2a8abeb7. The way that a stop is told rests on behaviour that Linux does not promise, and has run on one kernel. A closed standard stream looks open. |
-| 924, 1015 | Drains that do not end. |
+| 924, 1015, 1262 | Drains that do not end. |
 | 1067 | More than a slice's limit can be acknowledged. |
 | 314, 319, 321 to 325, 327 to 330, 624, 628, 943 | Late reports and needless shedding. 322 to 325 and 327 to 329 have not been run again. 318 did not show. |
 | 316, 317 | Two readings found no defect behind Spark's cost. The CUDA path has never run, as no GPU could be had. |
@@ -50,8 +51,12 @@ These are leads that nobody has followed to their end. The last check has more, 
 - A slow query in between erases a confirmed fault. When half the ranks repeat their runs, the culprit keeps changing. DDP's `Join` paged twice, and scaling Dask from three workers to one drew `slow_operator`.
 - One lost Flink request at one a second paged once, and so did a service that always takes 10 s. Changing column names make new Spark stages.
 - With a fleet's ledger members copied last, about a third of the chains of reports broke at a restore. The pins of a history that was set aside stay.
+- By reading, `/pins` at a peer that is cut off lists only the pins that it can reach, and does not say so. A drain beside an absent peer may drop the last copies of pins, a given-up peer may delete moved reports when it restarts, and the probe may pass on a disk that was swapped under a running peer.
+- By reading, an end during a step back of the date could hide a successor's failure, outages still age vouches that are in doubt, and the fix of 1107 can give a false `missed`.
+- By reading, a failing exit can read as clean where `process_vm_readv` is denied, and a program that embeds Python, passes it its arguments and outlives a traceback has its MPI ranks listed. `holdup_end` took 1 ms under a stack frame of 900 KiB.
+- A declared job with a dead sink once drew advice to restart its slowed source. The fix of 1190 gave three of several hundred generated jobs a short, unconfirmed lead on a healthy worker.
 - Of the manual's 4,000 random jobs, four more name a wrong machine in some window than in 2a8abeb7. Seed 97100013 of `accuracy` is slightly worse too.
-- No new tester has run the fixes of 624, 628, 720 to 722, 780 to 785, 801 to 805, 807, 808, 814, 820, 860, 967, 975 to 979, 1020 to 1026, 1063, 1111 or 1184.
+- No new tester has run the fixes of 624, 628, 720 to 722, 780 to 785, 801 to 805, 807, 808, 814, 820, 860, 975 to 979, 1020 to 1026 or 1063.
 
 ## Older open bugs
 

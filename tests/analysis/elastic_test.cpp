@@ -244,6 +244,31 @@ TEST(Elastic, AJobWhoseOnlySinkIsLostStaysHarmed) {
   }
 }
 
+// A source deals its batches to two scorers, and they their results to three sinks. What goes to a lost one is lost.
+TEST(Elastic, AJobThatHasLostTwoOfItsThreeSinksGetsNoAllClear) {
+  constexpr int kWindows = 130;
+  constexpr Nanos kLost = ms(20'000);
+  Script script(6);
+  for (WorkerId id = 1; id < 6; ++id) script.wait(id, 0);
+  for (Nanos now = 0, turn = 0; now < kWindows * kSecond; now += ms(20), ++turn) {
+    const auto scorer = static_cast<WorkerId>(1 + turn % 2), sink = static_cast<WorkerId>(3 + turn % 3);
+    const Nanos read = now + ms(2), scored = read + kHop + ms(10), stored = scored + 2 * kHop;
+    script.run(0, now, "read", 100);
+    script.message(0, read, scorer, read + kHop);
+    script.wait(0, read);
+    script.run(scorer, read + kHop, "score", 100);
+    script.message(scorer, scored, sink, scored + kHop);
+    script.wait(scorer, scored);
+    script.run(sink, scored + kHop, "store", 100);
+    script.output(sink, stored, 100, stored - now);
+    script.wait(sink, stored);
+  }
+  script[3].silent_from = script[4].silent_from = kLost;
+  const std::vector<Json> all = reports(as_elastic(script.cut(kWindows)));
+  EXPECT_THAT(answers(all, 5, 20), ElementsAre("fine none"));
+  EXPECT_OPEN_BUG(1195, answers(all, 25), testing::Not(testing::Contains("fine none")));
+}
+
 TEST(Elastic, AJobThatIsScaledToZeroIsIdle) {
   std::vector<Stay> stays = with(0, 4, {.until = ms(8350)});
   stays.insert(stays.end(), 4, {.from = ms(20'350)});

@@ -41,5 +41,32 @@ TEST(LeftTasks, TheShareOfOneAmongManyCostsTooLittleToName) {
   EXPECT_THAT(answers(with_a_driver_that_warms_up(24, 460), kSlowFrom), ElementsAre("fine none"));
 }
 
+// Worker 2's tasks take 2.4 s from that time on, and the others' 0.3 s.
+std::vector<SealedWindow> with_long_tasks_from(Nanos from) {
+  Tasks job{.partitions = 16, .usual = ms(300), .labels = true, .planning = ms(50)};
+  job.task = [from](int, WorkerId id, Nanos now) { return Task{.cost = id == 2 && now >= from ? 800 : 100}; };
+  return job.write(70).cut(70);
+}
+
+bool is_harmed(const Json& report) {
+  return report["health"]["state"] != "fine" && !report["verdict"].value("standing", false);
+}
+
+TEST(LeftTasks, AWorkerWhoseTasksHaveAlwaysTakenSecondsIsNoHarm) {
+  const std::vector<Json> all = reports(with_long_tasks_from(0));
+  EXPECT_OPEN_BUG(1196, std::ranges::count_if(std::span(all).subspan(40), is_harmed), 0);
+}
+
+TEST(LeftTasks, NorIsOneThatHasBeenAccepted) {
+  std::ptrdiff_t harmed = 0;
+  for (int accepted = 30; accepted < 36; ++accepted) {
+    std::vector<SealedWindow> windows = with_long_tasks_from(ms(20'000));
+    windows[accepted].spec.accepted = true;
+    const std::vector<Json> all = reports(windows);
+    harmed += std::ranges::count_if(std::span(all).subspan(40), is_harmed);
+  }
+  EXPECT_OPEN_BUG(1196, harmed, 0);
+}
+
 }  // namespace
 }  // namespace holdup::analysis
