@@ -8,4 +8,7 @@ The worker was then in no list, and 46 of 46 reports were falsely `complete`. A 
 
 **Fix.** One function now moves every slice. What was held in the next window moves only as far as the clock does, which keeps the order of a life's changes. Slices that come to coincide are merged. It costs nothing.
 
+**What failed.** My first fix also dated the end at the correction. A tester of it (a model) showed with `held_end_hides_a_successors_failure` that such an end outranks a successor that failed meanwhile, so that 24 of 24 reports were `complete`.
+A life now keeps the time at which it was over, and states that once the clock is right. `Stating.ALifeThatWasOverWhileTheClockWasBackGetsItsTrueTime` failed before that.
+
 **Test.** `Stating.AJumpThatIsUndonePutsOffNoFailureThatCameMeanwhile` stated the worker as running before the fix.

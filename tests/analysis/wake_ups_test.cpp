@@ -4,11 +4,11 @@
 namespace holdup::analysis {
 namespace {
 
-constexpr Nanos kOnset = ms(10'000), kQuickCall = 600 * kMicrosecond;
+constexpr Nanos kWakesSlowly = ms(10'000), kQuickCall = 600 * kMicrosecond;
 
 // Worker 0 gives batches to three scorers, which look each up in a database. Worker 4 stores the results.
 struct Lookups {
-  Nanos longer = 0;   // than before kOnset, for each call
+  Nanos longer = 0;   // than before kWakesSlowly, for each call
   WorkerId only = 0;  // the one scorer that is slower, or 0 if all are
   Nanos longer_run = 0;
   Nanos every = ms(30);
@@ -26,8 +26,8 @@ struct Lookups {
       script.wait(0, now + kHop);
       std::map<Nanos, WorkerId> results;
       for (WorkerId id = 1; id < kSink; ++id) {
-        const bool late = now >= kOnset && (only == 0 || only == id);
-        const Nanos added = ramp == 0 ? longer : std::min(longer, longer * ((now - kOnset) / kSecond) / ramp);
+        const bool late = now >= kWakesSlowly && (only == 0 || only == id);
+        const Nanos added = ramp == 0 ? longer : std::min(longer, longer * ((now - kWakesSlowly) / kSecond) / ramp);
         Nanos answered = now + ms(2) + (late ? longer_run : 0) + (id + batch) % 3 * kHop / 5 - 1;
         script.message(0, now + kHop / 2, id, now + 2 * kHop);
         script.run(id, now + 2 * kHop, "score", 100);

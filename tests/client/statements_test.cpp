@@ -410,6 +410,21 @@ TEST_F(Stating, AJumpThatIsUndonePutsOffNoFailureThatCameMeanwhile) {
   EXPECT_THAT(cluster.statements(kGoodbye), SizeIs(1));
 }
 
+// A later time would outrank the life of a successor that began meanwhile.
+TEST_F(Stating, ALifeThatWasOverWhileTheClockWasBackGetsItsTrueTime) {
+  const segment::Key life = open(0);
+  keep_up(25);
+  courier->restamp(-3000, {});
+  const Nanos over = now();
+  courier->fail(life, over - 300 * kSecond);
+  running.erase(life);
+  world.run_for(8 * kSecond);
+  courier->cut_through(slice_at(now()) - 3000);
+  courier->restamp(3000, {});
+  keep_up(30);
+  EXPECT_THAT(cluster.stated.back().lives, ElementsAre(Field(&wire::Life::until, over)));
+}
+
 TEST_F(Stating, ADismissalIsStatedThoughTheClockHasJumpedBack) {
   open(0);
   courier->vouches().vouch(10, 10, now());

@@ -81,6 +81,7 @@ void Source::fail(segment::Key key, Nanos at) {
 void Source::finish(segment::Key key, LifeState state, Nanos at) {
   Life life = running_.extract(key).mapped();
   life.stated.state = state;
+  life.over_at = at;
   life.stated.until = std::max({at, life.stated.began, window_start(next_)});
   change(life, slice_at(life.stated.until));
 }
@@ -305,8 +306,11 @@ void Source::move_by(SliceId slices, WindowId sent_before) {
     life.changed_in = moved_slice(life.changed_in);
     if (life.incarnation == 0) return;
     const SliceId last = slice_at(life.stated.until);
+    const bool was_held = moved_slice(last) != last + slices;
     life.stated.began += slices * kSliceLength;
-    life.stated.until = std::max(life.stated.began, life.stated.until + (moved_slice(last) - last) * kSliceLength);
+    life.over_at += slices * kSliceLength;
+    life.stated.until = was_held ? std::max({life.stated.until, life.stated.began, life.over_at})
+                                 : life.stated.until + slices * kSliceLength;
     life.cut_to += slices;
   };
   const auto moved = [slices](WindowId window) { return window_of(first_slice(window) + slices); };

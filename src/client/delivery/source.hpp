@@ -85,6 +85,7 @@ class Source {
     Incarnation incarnation = 0;  // 0 if another source ran it
     SliceId cut_to = 0;           // its first slice with no segment
     SliceId changed_in = 0;
+    Nanos over_at = 0;  // by the clock, where `stated.until` may have been held in a later window
 
     Nanos surely_ran_at() const { return std::max(stated.began, slice_start(cut_to - 1)); }
   };
