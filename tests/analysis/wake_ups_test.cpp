@@ -16,9 +16,11 @@ struct Lookups {
   int calls = 1;                     // for a batch
   bool outputs_each_result = false;  // or else only the last of every third batch
 
+  Nanos breaks = 0;  // in which all is well, at the end of every 18 s
+
   std::set<std::string> answers_from(std::size_t window) const {
     constexpr WorkerId kSink = 4;
-    const int windows = 21 + ramp;
+    const int windows = breaks > 0 ? 79 : 21 + ramp;
     Script script(kSink + 1);
     for (WorkerId id = 1; id <= kSink; ++id) script.wait(id, 0);
     for (Nanos now = 0, batch = 0; now < windows * kSecond; now += every, ++batch) {
@@ -26,7 +28,8 @@ struct Lookups {
       script.wait(0, now + kHop);
       std::map<Nanos, WorkerId> results;
       for (WorkerId id = 1; id < kSink; ++id) {
-        const bool late = now >= kWakesSlowly && (only == 0 || only == id);
+        const bool late =
+            now >= kWakesSlowly && (only == 0 || only == id) && (now - kWakesSlowly) % ms(18'000) < ms(18'000) - breaks;
         const Nanos added = ramp == 0 ? longer : std::min(longer, longer * ((now - kWakesSlowly) / kSecond) / ramp);
         Nanos answered = now + ms(2) + (late ? longer_run : 0) + (id + batch) % 3 * kHop / 5 - 1;
         script.message(0, now + kHop / 2, id, now + 2 * kHop);
@@ -65,6 +68,11 @@ TEST(WakeUps, CallsThatTakeLongerThanAWakeUpAreNamed) {
 
 TEST(WakeUps, DoNotExcuseCallsThatGrowByDegrees) {
   EXPECT_THAT((Lookups{.longer = ms(12), .every = ms(200), .ramp = 120, .calls = 4}.answers_from(45)),
+              ElementsAre("slower slow_dependency postgres"));
+}
+
+TEST(WakeUps, NorCallsThatAreSlowButForShortBreaks) {
+  EXPECT_THAT((Lookups{.longer = ms(9), .every = ms(200), .breaks = ms(3000)}.answers_from(67)),
               ElementsAre("slower slow_dependency postgres"));
 }
 

@@ -32,16 +32,18 @@ TEST(ExitDetector, DataThatPointsIntoExitIsNoExit) {
 
 #if defined(__x86_64__) && !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
 // Calls it on a stack that ends in a dummy return address, as those of coroutine libraries do.
-void ask_in_coroutine(char* end_of_stack) {
+bool ask_in_coroutine(char* end_of_stack) {
   static std::jmp_buf scheduler;
+  static bool answer = false;
   void (*const task)() = [] {
-    ask_below_words_that_point_into_exit();
+    answer = ask_below_words_that_point_into_exit();
     _longjmp(scheduler, 1);
   };
-  if (_setjmp(scheduler) != 0) return;
+  if (_setjmp(scheduler) != 0) return answer;
   auto* const top = reinterpret_cast<std::uint64_t*>(end_of_stack) - 17;
   *top = 0xdeaddeaddeaddead;
   asm volatile("mov %0, %%rsp; jmp *%1" : : "r"(top), "r"(task) : "memory");
+  __builtin_unreachable();
 }
 
 TEST(ExitDetector, ACoroutinesStackJustBelowAThreadsIsNotUnwound) {
@@ -61,6 +63,11 @@ TEST(ExitDetector, ACoroutinesStackJustBelowAThreadsIsNotUnwound) {
   void* returned = nullptr;
   pthread_join(thread, &returned);
   EXPECT_EQ(returned, all + kStack);
+}
+
+TEST(ExitDetector, OneInALocalArrayIsUnwoundNoFurtherThanTheData) {
+  alignas(16) std::array<char, 128 << 10> stack{};
+  EXPECT_FALSE(ask_in_coroutine(stack.data() + stack.size()));
 }
 #endif
 

@@ -55,7 +55,7 @@ void learn_window(const Case& now, Verdict& verdict) {
     std::erase_if(next.tracks, [](const Track& track) { return !track.accused; });
   }
   // What is excused as slow wake-ups may be the beginning of a fault, which the usual must not follow.
-  const bool is_excused = verdict.symptom.within_a_wake_up && next.work.slow_wake_ups > 0;
+  const bool is_excused = verdict.symptom.within_a_wake_up && next.work.slow_wake_ups > now.before.work.slow_wake_ups;
   const bool harmed = next.harmed || now.mostly_missing() || verdict.in_interlude || is_excused;
   // A phase may be one long run, whose length is not known until it ends.
   const bool mid_run = verdict.symptom.unsettled && now.seen.total(&WorkerSummary::events) == 0;

@@ -156,18 +156,20 @@ void excuse_displaced_work(const Past& next, WorkExcess& work) {
   });
 }
 
-// A call wakes a thread at each end, and machines have spells in which that is slow. What outlasts a spell is a fault.
+// A call wakes a thread at each end, and machines have spells in which that is slow. What outlasts a spell is a fault,
+// and so is what is there most of the time.
 void excuse_slow_wake_ups(const Case& now, const Symptom& symptom, std::vector<Finding>& suspects, Past& next) {
-  const auto may_be_one = [&](const Finding& suspect) {
+  const auto may_be_one = [](const Finding& suspect) {
     return suspect.culprit.kind == Trouble::slow_dependency && suspect.fresh > 0 && !is_standing(suspect) &&
-           suspect.evidence.measure == "ns_per_run" && suspect.evidence.value / 1000 < kScheduling &&
-           !now.accuses(suspect.culprit);
+           suspect.evidence.measure == "ns_per_run" && suspect.evidence.value / 1000 < kScheduling;
   };
   const auto matters = [&](const Finding& suspect) { return may_be_one(suspect) && suspect.fresh > kAllowance; };
   int& windows = next.work.slow_wake_ups;
-  const bool goes_on = (symptom.within_a_wake_up || windows == kLasting) && std::ranges::any_of(suspects, matters);
-  windows = goes_on ? std::min(windows + 1, kLasting) : 0;
-  if (symptom.within_a_wake_up) std::erase_if(suspects, may_be_one);
+  const bool goes_on = (symptom.within_a_wake_up || windows >= kLasting) && std::ranges::any_of(suspects, matters);
+  windows = goes_on ? std::min(windows, 2 * kLasting) + 1 : std::max(windows, 1) - 1;
+  std::erase_if(suspects, [&](const Finding& suspect) {
+    return symptom.within_a_wake_up && may_be_one(suspect) && !now.accuses(suspect.culprit);
+  });
 }
 
 }  // namespace

@@ -103,7 +103,7 @@ struct WorkPast {
   std::map<std::string, Replies> replies;  // by operator
   // The windows in which a slow worker has lately recovered by itself, on the path or off it; and those since the last.
   int recoveries = 0, since_recovery = 0;
-  int slow_wake_ups = 0;  // the latest windows in a row in which slower calls may have been only that
+  int slow_wake_ups = 0;  // the recent windows in which slower calls may have been only that, less the others
 
   MSGPACK_DEFINE(visits, newcomers, in_collectives, usual_in_collectives, replies, recoveries, since_recovery,
                  slow_wake_ups)

@@ -55,31 +55,38 @@ Stack stack_above(const void* frame) {
   return {};
 }
 
-// A stack that a guard page cuts short was not the thread's after all.
-bool points_into_exit(char* frame, Stack& stack) {
+// The address of the outermost word that points into it, or 0. A stack that a guard page cuts short was not the
+// thread's after all.
+std::uintptr_t find_pointer_into_exit(char* frame, Stack& stack) {
   std::array<std::uintptr_t, 256> words{};
   const pid_t thread = gettid();
-  bool found = false;
+  std::uintptr_t found = 0;
   for (std::size_t offset = 0; offset < stack.size; offset += sizeof words) {
     // Nothing says where the stack ends, so the kernel is left to read it.
     const iovec to{words.data(), sizeof words}, from{frame + offset, sizeof words};
     const std::size_t bytes = std::max<ssize_t>(process_vm_readv(thread, &to, 1, &from, 1, 0), 0);
-    const auto is_in_exit = [](std::uintptr_t word) { return kExit.has_return_address(word); };
-    found |= std::ranges::any_of(std::span(words).first(bytes / sizeof(std::uintptr_t)), is_in_exit);
+    for (std::size_t i = 0; i < bytes / sizeof found; ++i) {
+      if (kExit.has_return_address(words[i]))
+        found = reinterpret_cast<std::uintptr_t>(frame + offset + i * sizeof found);
+    }
     if (bytes < sizeof words && offset + bytes < stack.size) stack = {offset + bytes, false};
   }
   return found;
 }
 
-bool unwinds_to_exit() {
-  const auto visit = [](_Unwind_Context* frame, void* found) {
-    if (!kExit.has_return_address(_Unwind_GetIP(frame))) return _URC_NO_REASON;
-    *static_cast<bool*>(found) = true;
-    return _URC_END_OF_STACK;
+// It goes no further than that word, as a coroutine's stack may be an array within the thread's.
+bool unwinds_to_exit(std::uintptr_t word) {
+  struct Search {
+    std::uintptr_t word = 0;
+    bool found = false;
+  } search{word};
+  const auto visit = [](_Unwind_Context* frame, void* given) {
+    auto& [last, found] = *static_cast<Search*>(given);
+    found = kExit.has_return_address(_Unwind_GetIP(frame));
+    return found || _Unwind_GetCFA(frame) > last ? _URC_END_OF_STACK : _URC_NO_REASON;
   };
-  bool found = false;
-  _Unwind_Backtrace(visit, &found);
-  return found;
+  _Unwind_Backtrace(visit, &search);
+  return search.found;
 }
 
 }  // namespace
@@ -87,7 +94,8 @@ bool unwinds_to_exit() {
 bool is_called_from_exit() {
   char* const frame = static_cast<char*>(__builtin_frame_address(0));
   Stack stack = stack_above(frame);
-  return points_into_exit(frame, stack) && (!stack.is_the_threads || unwinds_to_exit());
+  const std::uintptr_t word = find_pointer_into_exit(frame, stack);
+  return word != 0 && (!stack.is_the_threads || unwinds_to_exit(word));
 }
 
 }  // namespace holdup::client
