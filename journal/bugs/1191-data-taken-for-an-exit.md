@@ -15,6 +15,9 @@ and a 16-bit field supplied the rest. We had reasoned that such a word is there 
 **What failed.** A tester of the fix (a model) crashed 12 of 24 such jobs on a coroutine's stack, with `end_on_coroutine_crashes_again`. I had taken any frame just below the thread's descriptor for the thread's own,
 but `malloc` maps a large block just below the main thread's. The descriptor now counts only for other threads, and only if no guard page lies between. `ExitDetector.ACoroutinesStack*` crashed before that, and the script passes.
 
+A second tester (a model) crashed it again, on a coroutine whose stack is an array within the thread's own. Unwinding now stops at the frame that holds the word. `ExitDetector.OneInALocalArray*` crashed before that, and the script passes.
+
 **Rejected.** Demanding the exact return address, or a second word beside it, only makes the mistake rarer, and rests on how the C library is compiled. A time limit on the put-off end would end workers during a slow exit.
 
 **Left.** On a coroutine's stack, or below the first 1 MiB of a thread's, such a word is still believed, and the tester's job on a coroutine still cannot open its worker again. `ExitDetector.DataDeepInAStackIsNoExit` is its expected failure.
+By reading, a coroutine in such an array still crashes if its stack ends in a dummy address and the word lies in its outermost frame or beyond. In 2a8abeb7 it crashed with no such word.

@@ -17,11 +17,12 @@ Three more runs, beside bursts of other work on the cores, had no mistake with e
 
 **What it broke.** A tester of the fix (a model) slowed a dependency from 0.5 to 13 ms over two minutes, with `dependency_slows_by_degrees_all_clear`, and got only all-clears. The excused windows were learnt as the usual, so the 15 ms moved with the fault.
 Now such windows teach nothing, and the excuse ends after 20 of them in a row. `WakeUps.DoNotExcuseCallsThatGrowByDegrees` failed before that.
-Two other forms failed that test. One bounded the paths' whole length, and the other held back only the naming; in both the usual had crept along before the bound was reached.
+A second tester (a model) then showed that one quick window began the count afresh, so calls that were slow for 15 s of every 18 were never named (`dependency_with_short_breaks_all_clear`). A quick window now takes only one off the count, and `WakeUps.NorCallsThatAreSlowButForShortBreaks` failed before that.
+Two other forms failed the test of degrees. One bounded the paths' whole length, and the other held back only the naming; in both the usual had crept along before the bound was reached.
 
 **Cost.** In such a job, a dependency that slows by a few milliseconds is named 20 s later, unless outputs tell `input_t`. The grades of the 96 traces did not change. Of 400 random jobs, one fault was named or confirmed a window later.
 
 **Wrong guesses.** I first thought that the verdict was true, and that the benchmark had missed the harm because its usual includes the windows that it grades. The job's latency by the second showed otherwise.
 The first fix took 15 ms off every rise in latency, which gave an all-clear to a job that was still catching up. `NarrowAnswers` caught that.
 
-**Left.** Wake-ups that add over 15 ms to the paths still draw a finding, as does a core that really slows down. The test is skipped only if other work takes 3% of a core over the whole recording.
+**Left.** Such calls are not named if they are slow for under half of the time, and never for 20 s. Wake-ups that add over 15 ms to the paths still draw a finding, as does a core that really slows down. The test is skipped only if other work takes 3% of a core over the whole recording.

@@ -14,6 +14,9 @@ The half is there so that two peers that died long ago do not keep a large clust
 
 **Tests.** `Export.OfASecondLaunchSkipsWhatHasAgedOutButNotWhatIsOutOfReach` and `Export.OfWhatOnlyAPinMayHaveIsLeftToAnotherByAPeerThatIsCutOff` were seen failing. Both of the tester's scripts pass.
 
+A tester of the fix (a model) found one more such path, with `cut_off_peer_exports_silence_for_a_pin`: of a crashed job, the peer exported the silent reports that it had, with no events. It now answers 503 there too.
+`Export.OfACrashedJobIsItsPinOnceOnlyItsSilenceIsLeft` has that case, which failed first.
+
 **Cost.** If a client reaches only peers that are cut off, an export of what really has aged out tries for 30 s before it fails.
 
 **What is left.** By reading, `/pins` at such a peer lists only the pins that it can reach, and does not say so.

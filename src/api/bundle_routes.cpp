@@ -218,9 +218,9 @@ Response serve_range(const Call& call, std::shared_ptr<void> slot) {
   const PinSearch pins = search_pins(call);
   if (const auto pin = best_pin(pins.found, asked); pin && (!has_events || pin->windows.from <= asked.from))
     return serve_pin(call, *pin);
-  // More would age out while the user asked again.
+  // Where events are left, more would age out while the user asked again.
+  if (!has_events) pins.require_reach();
   if (live) return serve_live(call, *live, std::move(slot));
-  pins.require_reach();
   call.asked_and_held();
   throw aged_out(call, call.held(), pins.found);
 }

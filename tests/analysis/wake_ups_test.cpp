@@ -4,7 +4,7 @@
 namespace holdup::analysis {
 namespace {
 
-constexpr Nanos kWakesSlowly = ms(10'000), kQuickCall = 600 * kMicrosecond;
+constexpr Nanos kWakesSlowly = ms(10'000);
 
 // Worker 0 gives batches to three scorers, which look each up in a database. Worker 4 stores the results.
 struct Lookups {
@@ -16,6 +16,7 @@ struct Lookups {
   int calls = 1;                     // for a batch
   bool outputs_each_result = false;  // or else only the last of every third batch
 
+  Nanos usual_call = 600 * kMicrosecond;
   Nanos breaks = 0;  // in which all is well, at the end of every 18 s
 
   std::set<std::string> answers_from(std::size_t window) const {
@@ -36,7 +37,7 @@ struct Lookups {
         script.run(id, now + 2 * kHop, "score", 100);
         for (int call = 0; call < calls; ++call) {
           script[id].lines.push_back({++answered, Kind::wait, script.op("score"), script.op("postgres")});
-          answered += kQuickCall + (late ? added : 0);
+          answered += usual_call + (late ? added : 0);
           script.run(id, answered, "score");
         }
         script.wait(id, answered + 2);
@@ -74,6 +75,11 @@ TEST(WakeUps, DoNotExcuseCallsThatGrowByDegrees) {
 TEST(WakeUps, NorCallsThatAreSlowButForShortBreaks) {
   EXPECT_THAT((Lookups{.longer = ms(9), .every = ms(200), .breaks = ms(3000)}.answers_from(67)),
               ElementsAre("slower slow_dependency postgres"));
+}
+
+TEST(WakeUps, LongCallsThatGrowByDegreesAreNamedToo) {
+  const Lookups creeping{.longer = ms(33), .every = ms(200), .ramp = 120, .usual_call = ms(16)};
+  EXPECT_OPEN_BUG(1197, creeping.answers_from(130), Not(Contains("fine none")));
 }
 
 // Where results come this often, nothing holds them back, so the paths are the whole of the latency.

@@ -113,6 +113,13 @@ TEST_F(Export, OfACrashedJobIsItsPinOnceOnlyItsSilenceIsLeft) {
   EXPECT_TRUE(get(-100, 69) == get(20, 22));
   EXPECT_FALSE(get(60, 69) == get(20, 22));
 
+  // Those that it is cut off from may have another.
+  const std::vector<peer::PeerState> cut_off{{"127.0.0.1:2"}, {"127.0.0.1:4"}, {peer.backend.status().self, true}};
+  std::vector<peer::PeerState> before;
+  peer.backend.change([&](peer::Status& status) { before = std::exchange(status.peers, cut_off); });
+  EXPECT_THAT([&] { get(30, 69); }, refuses(Code::unavailable));
+  peer.backend.change([&](peer::Status& status) { status.peers = before; });
+
   peer.publish("j", "....");  // it is started again
   EXPECT_FALSE(get(-100, 73) == get(20, 22));
   EXPECT_TRUE(get(-100, 69) == get(20, 22));

@@ -1,6 +1,7 @@
 """Jobs that are launched twice, killed and relaunched, joined by a stray, or left to end without a close."""
 
 import json
+import re
 import subprocess
 import sys
 import time
@@ -71,12 +72,16 @@ def test_a_second_launch_is_refused_until_the_first_is_gone(
     assert_replays(shared_cluster, "twice", tmp_path)
 
 
-def has_stalled(cluster: Cluster, job: str, window: int, worker: int, since_ns: int) -> bool:
-    """Whether one of its steps of 10 ms took over twice that, by the events that it has recorded since then."""
+def longest_step_ms(cluster: Cluster, job: str, window: int, worker: int, since_ns: int) -> float:
+    """By the events that it has recorded since then. A step should take 10 ms."""
     export = cluster.run("export", "--job", job, "--from", window, "--to", window + 1, "--format=jsonl", "--out=-")
     events = map(json.loads, export.stdout.splitlines())
     own = [each for each in events if each.get("worker") == worker and each.get("t", 0) >= since_ns]
-    return any(each["ev"] == "run" and after["t"] - each["t"] > 20_000_000 for each, after in zip(own, own[1:]))
+    return float(max(after["t"] - each["t"] for each, after in zip(own, own[1:]) if each["ev"] == "run") / 1e6)
+
+
+def durations_ms(text: str) -> list[float]:
+    return [float(number) * (1000 if unit == "s" else 1) for number, unit in re.findall(r"([\d.]+) (m?s)\b", text)]
 
 
 @pytest.mark.parametrize("job, lasting, generation", [("relaunched", [], 2), ("restarted", ["0", "1", "2"], 1)])
@@ -102,7 +107,8 @@ def test_a_process_that_takes_over_is_not_blamed_for_the_gap(
         for note in verdict.pop("notes", []):
             if f"[{heir.pid}]" in json.dumps(note):  # on busy cores it may earn that by its own steps
                 assert not note["confirmed"], note
-                assert has_stalled(shared_cluster, job, gap["window"], note["worker"], launched_ns), note
+                longest = longest_step_ms(shared_cluster, job, gap["window"], note["worker"], launched_ns)
+                assert longest > 20 and all(told <= 1.1 * longest for told in durations_ms(note["text"])), note
         assert f"[{heir.pid}]" not in json.dumps(verdict), verdict
     # An heir that starts in a window's first slice runs throughout it, and only its forerunner is listed there.
     names = [each["workers"][one["worker"]] for each in gaps for one in each["missing"] if one["reason"] == "silent"]

@@ -1,6 +1,6 @@
-# 1195 and 1196 are open: lost sinks, and tasks that were always long
+# 1195 to 1197 are open: lost sinks, tasks that were always long, and calls that creep
 
-Testers (models) found both, and showed each on real processes. Neither comes from recent work. No fix has been tried, as there was no time left for a tester to follow one, and about half of the judge's last fixes broke something else.
+Testers (models) found them, and showed each on real processes. None comes from the last fixes. No fix has been tried, as there was no time left for a tester to follow one, and about half of the judge's last fixes broke something else.
 
 ## 1195: an elastic job that has lost most of its sinks gets all-clears
 
@@ -17,3 +17,9 @@ In `straggler_from_the_start_pages`, one worker's tasks take 2.4 s from the star
 **Cause, from the verdicts.** The job has a past after two windows, before the first long task has ended. That task is then a new fault, and a run that is overdue. Nothing is learnt under a finding, so 0.3 s stays the usual. An `accept` begins the past afresh, and the same happens.
 
 `LeftTasks.AWorkerWhoseTasksHaveAlwaysTakenSecondsIsNoHarm` and `LeftTasks.NorIsOneThatHasBeenAccepted` are the expected failures.
+
+## 1197: long calls that grow by degrees become the usual
+
+In `long_calls_that_creep_all_clear`, a database's calls go from 16 to 49 ms in two minutes, which nearly triples a stream's latency. All three jobs got only all-clears. The same change at once is named.
+
+**Cause, by reading.** No window is far enough from the usual to be suspicious, so each is learnt. `WakeUps.LongCallsThatGrowByDegreesAreNamedToo` is the expected failure.
