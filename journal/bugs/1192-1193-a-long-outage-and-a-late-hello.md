@@ -12,6 +12,9 @@ In `outage_over_five_minutes_ages_a_vouch`, all peers are down for 370 s, and th
 
 **Test.** `Outage.WindowsThatItSkipsDoNotAgeAnUnansweredVouch` lost the listing in the second window after the gap before the fix.
 
+A tester of the fix (a model) found the same mistake for a vouch that is in doubt, in any outage of over a minute (`outage_ages_a_vouch_in_doubt`). Only unanswered vouches had been spared, and one in doubt counts as answered.
+It is spared too now, and `Outage.NorDoesItAgeAVouchThatIsInDoubt` failed before that. By reading, a doubt that has an end of its own, after 20 or 60 s, still runs out during an outage.
+
 ## 1193 is open: a late hello revives a process that was stopped
 
 In `late_hello_revives_a_stopped_process`, a link is cut just before a process says hello to that peer. The process gets SIGTERM, the link heals, and TCP delivers the hello. An elastic job then lists the process as `silent` for 61 reports, with an incident. That struck 8 of 20 jobs.

@@ -30,7 +30,7 @@ These are open, the worst of each kind first.
 | 1102, 1104, 1110, 1112, 1193 | Processes are listed without need, after coordinators overlap, a coordinator's clock jumps, or a hello comes after a stop. |
 | 1191, 1244 | On a coroutine's stack, data can be taken for a call of `exit`. Very short Dask tasks with keys of their own are slowed, which has no expected failure. |
 | 465, 1120 | A SIGTERM from `pthread_kill`, or from `raise` in code that is not linked with the library, reads as a crash, which it did not in 2a8abeb7. The way that a stop is told rests on behaviour that Linux does not promise, and has run on one kernel. A closed standard stream looks open. |
-| 924, 1015, 1262 | Drains that do not end. |
+| 924, 1015, 1198, 1262 | Drains that do not end. |
 | 1067 | More than a slice's limit can be acknowledged. |
 | 314, 319, 321 to 325, 327 to 330, 624, 628, 943 | Late reports and needless shedding. 322 to 325 and 327 to 329 have not been run again. 318 did not show. |
 | 316, 317 | Two readings found no defect behind Spark's cost. The CUDA path has never run, as no GPU could be had. |
@@ -52,7 +52,9 @@ These are leads that nobody has followed to their end. The last check has more, 
 - One lost Flink request at one a second paged once, and so did a service that always takes 10 s. Changing column names make new Spark stages.
 - With a fleet's ledger members copied last, about a third of the chains of reports broke at a restore. The pins of a history that was set aside stay.
 - By reading, `/pins` at a peer that is cut off lists only the pins that it can reach, and does not say so. A drain beside an absent peer may drop the last copies of pins, a given-up peer may delete moved reports when it restarts, and the probe may pass on a disk that was swapped under a running peer.
-- By reading, an end during a step back of the date could hide a successor's failure, outages still age vouches that are in doubt, and the fix of 1107 can give a false `missed`.
+- By reading, outages still use up the doubts that end after 20 or 60 s, and the fix of 1107 can give a false `missed`. A process that closed while the date was back was still `silent` 28 s after the correction.
+- Draining a hung disk onto a full quota that was no larger lost three of four last copies of pins, in one run with no control.
+- An MPI rank that raised, and finalized through `ctypes` in an exit handler, read as ended. With a batch every 2 s, a fivefold latency got only all-clears. A stage whose workers all slept longer was once confirmed as one slow core.
 - By reading, a failing exit can read as clean where `process_vm_readv` is denied, and a program that embeds Python, passes it its arguments and outlives a traceback has its MPI ranks listed. `holdup_end` took 1 ms under a stack frame of 900 KiB.
 - A declared job with a dead sink once drew advice to restart its slowed source. The fix of 1190 gave three of several hundred generated jobs a short, unconfirmed lead on a healthy worker.
 - Of the manual's 4,000 random jobs, four more name a wrong machine in some window than in 2a8abeb7. Seed 97100013 of `accuracy` is slightly worse too.

@@ -317,7 +317,8 @@ void Vouching::store(cluster::Run& run, bool is_analysed, Nanos outage) const {
     Vouched each = all_[i];
     const bool runs_on = each.process.source != 0 && handles.contains(each.process.began);
     // The coordinator may have run through an outage, and died since.
-    if (each.orphaned_at != 0 && !each.answered) each.outages += std::min(outage, close_ - each.orphaned_at);
+    const bool may_be_unheard = !each.answered || each.doubted_until >= close_;
+    if (each.orphaned_at != 0 && may_be_unheard) each.outages += std::min(outage, close_ - each.orphaned_at);
     each.written_off |= ends(each);
     if (stated_[i] && !is_forgotten(each, runs_on)) (each.written_off && !runs_on ? spent : needed).push_back(each);
   }

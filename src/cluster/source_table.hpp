@@ -90,7 +90,7 @@ struct Vouched {
   bool has_stand_in = false;  // is set afresh for each window. Format 3 stored another flag in its place
   bool came_back = false;     // its process was heard again after it had been written off
   Nanos doubted_until = 0;    // if its process had an earlier vouch, and another process may be meant
-  Nanos outages = 0;          // for how long the cluster has been away while it was orphaned and unanswered
+  Nanos outages = 0;  // for how long the cluster has been away while it was orphaned, and unanswered or in doubt
 
   bool was_heard() const { return answered || process.source != 0; }
   bool operator==(const Vouched&) const = default;

@@ -1,6 +1,7 @@
 // The drain of a peer whose disk has failed, and which has the last copy of a pin.
 #include <fstream>
 
+#include "analysis/open_bugs.hpp"
 #include "api/fixture.hpp"
 #include "api/pin_shelf.hpp"
 
@@ -46,6 +47,29 @@ TEST_F(LastPinOnAFailedDisk, IsSetAsideIfItCannotBeRead) {
   const auto is_told = [&] { return failed.backend.pin_trouble().ends_with("no other peer has it"); };
   EXPECT_TRUE(eventually(is_told) || eventually(is_told));
   EXPECT_FALSE(has_pin(failed) || has_pin(first) || has_pin(second));
+}
+
+TEST(PinOnADiskThatHangs, DoesNotHoldUpTheDrain) {
+  constexpr std::uint64_t kLineup = 7;
+  std::atomic<bool> hangs = true, is_stuck = false;
+  TestPeer hung{kGiB}, heir{kGiB};
+  hung.backend.is_lost = [&](WindowId) {
+    is_stuck = true;
+    hangs.wait(true);
+    return false;
+  };
+  hung.publish("j", std::string(20, '.') + "33333" + std::string(35, '.'));
+  EXPECT_TRUE(eventually([&] { return is_stuck.load(); }));
+  hung.backend.change([&](peer::Status& status) {
+    status.self = hung.address();
+    status.peers = {{.address = hung.address(), .live = true, .draining = true, .disk_failed = true},
+                    {heir.address(), true}};
+    status.lineup = kLineup;
+  });
+  const auto is_drained = [&] { return hung.backend.pins_doubled == kLineup; };
+  EXPECT_OPEN_BUG(1198, eventually(is_drained), true);
+  hangs = false;
+  hangs.notify_all();
 }
 
 }  // namespace

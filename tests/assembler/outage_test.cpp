@@ -26,6 +26,31 @@ TEST(Outage, WindowsThatItSkipsDoNotAgeAnUnansweredVouch) {
   EXPECT_THAT(last.spec.silent, testing::IsEmpty());
 }
 
+// The block's earlier user still runs, so it cannot be told whether the second coordinator's process has been heard.
+TEST(Outage, NorDoesItAgeAVouchThatIsInDoubt) {
+  constexpr int kAway = 10, kBack = 80;
+  const std::vector<ScriptedSource> sources{{.id = 1, .lives{{0, 0, 25}}, .goodbye = 25},
+                                            {.id = 2, .lives{{20, 5}}},
+                                            {.id = 3, .lives{{1, 40}}, .killed = kAway * kSlicesPerWindow}};
+  Attendance last{.table = table_of_new_job({})};
+  for (int window = 0; window < kBack + 55; ++window) {
+    FencedWindow fenced = empty_window(window);
+    fenced.belated = window >= kAway && window < kBack;
+    for (const ScriptedSource& source : sources) {
+      if (!source.deliver(fenced, Arrival::all, window) || source.id == 2) continue;
+      const Nanos from = time_at(source.began());
+      fenced.statements.back().vouches = {{.first = 20,
+                                           .count = 10,
+                                           .began = from + kSliceLength * static_cast<Nanos>(source.id),
+                                           .coordinated_from = from}};
+    }
+    last = take_attendance(last.table, fenced);
+    if (window >= 5) {
+      ASSERT_THAT(last.spec.replaced, testing::Contains(20)) << window;
+    }
+  }
+}
+
 TEST(Outage, AHelloThatComesAfterItsSourcesStopRevivesNothing) {
   using Kind = wire::Statement::Kind;
   const ScriptedSource stays{.id = 1, .lives{{0}}}, stopped{.id = 2, .lives{{7}}, .killed = 35};
