@@ -19,6 +19,8 @@ TEST_F(Program, ForksAtRandomMomentsLeaveNoLockHeld) {
       alarm(3 * kPatientMs / 1000);  // afresh, as all the rounds may take longer on a busy machine
       v1::Job job(options);
       job.worker(0).output();
+      // The look-ups' threads must have ended, as they use the allocator outside the gate.
+      if (kAddressSanitizer) eventually([&] { return job.counters().acknowledged > 0; });
       std::vector<pid_t> children;
       for (int i = 0; i < kChildren; ++i) {
         std::this_thread::sleep_for(std::chrono::microseconds(random() % 300));
