@@ -20,7 +20,7 @@ TEST_F(Program, ForksAtRandomMomentsLeaveNoLockHeld) {
       v1::Job job(options);
       job.worker(0).output();
       // The look-ups' threads must have ended, as they use the allocator outside the gate.
-      if (kAddressSanitizer) eventually([&] { return job.counters().acknowledged > 0; });
+      if (kAddressSanitizer && !eventually([&] { return job.counters().acknowledged > 0; })) ++failures;
       std::vector<pid_t> children;
       for (int i = 0; i < kChildren; ++i) {
         std::this_thread::sleep_for(std::chrono::microseconds(random() % 300));

@@ -77,7 +77,8 @@ def longest_step_ms(cluster: Cluster, job: str, window: int, worker: int, since_
     export = cluster.run("export", "--job", job, "--from", window, "--to", window + 1, "--format=jsonl", "--out=-")
     events = map(json.loads, export.stdout.splitlines())
     own = [each for each in events if each.get("worker") == worker and each.get("t", 0) >= since_ns]
-    return float(max(after["t"] - each["t"] for each, after in zip(own, own[1:]) if each["ev"] == "run") / 1e6)
+    steps = [after["t"] - each["t"] for each, after in zip(own, own[1:]) if each["ev"] == "run"]
+    return float(max(steps, default=0) / 1e6)
 
 
 def durations_ms(text: str) -> list[float]:
