@@ -9,3 +9,5 @@ The library's threads start and end outside the fork gate, which is safe with an
 The plain build and ThreadSanitizer's are unchanged, and do.
 
 **Wrong guess.** Four copies on four cores passed 16 of 16 runs, which suggested a mere time-out on a busy machine. The stacks of hung children settled it.
+
+**Runs.** Afterwards fourteen copies side by side passed 42 of 42 runs. A second reader (a model) agreed with the change, and noted that a third look-up may still be ending at the first acknowledgement.

@@ -12,11 +12,11 @@ These are fixed, each as the file with its number says. Bugs from 700 on were fo
 |---|---|
 | Stored data | 306, 401 to 411, 601 to 608, 622, 740 to 745, 815, 823 to 825, 920, 922, 923, 940, 1008, 1009, 1014, 1066, 1160, 1162, 1163, 1260, 1261, 1263, and most of 1015. So are 301, 305 and 822, except from disk images. 302 and 304 were no losses. |
 | Missing workers | 307, 310, 421 to 429, 627, 700, 816, 900 to 906, 1006, 1011, 1013, 1016, 1060, 1100, 1101, 1106 to 1109, 1111, 1192, 1194, 1241, 1243, and most of 309 and 1242. 1264 is some 30,000 times rarer, but not impossible. 308 and 347 no longer show, but their seeds tell other stories now. |
-| Peers | 313, 320, 441 to 448, 621, 623, 625, 626, 720 to 722, 807, 808, 820, 941, 942, 944, 1182, 326 with 1010, and most of 319, 321, 624, 628 and 943. So is the collapse of 449, 314 and 303, as far as 450 jobs on three cores show. |
+| Peers | 313, 320, 441 to 448, 621, 623, 625, 626, 720 to 722, 807, 808, 820, 941, 942, 944, 1182, 1225, 326 with 1010, and most of 319, 321, 624, 628 and 943. So is the collapse of 449, 314 and 303, as far as 450 jobs on three cores show. |
 | Harm to the job | 315, 461 to 464, 466 to 471, 611 to 617, 760, 801, 803 to 806, 809, 817 to 819, 821, 826, 860, 1000, 1001, 1050, 1063, 1184, 1240, and most of 465, 1064, 1120, 1191 and 1244. The timed script of 805 has not passed on the final code. |
 | Answers | 333, 501 to 514, 516 to 518, 520, 618, 780 to 785, 802, 810, 811, 813, 814, 840, 961, 962, 966, 975, 976, 978, 979, 1004, 1005, 1012, 1020 to 1026, 1028, 1029, 1041, 1042, 1061, 1062, 1065, 1180, 1181, 1190 and 1200, and parts of 331, 332, 334 to 337, 339, 340, 343 to 345, 348, 515, 519, 967, 977, 1002, 1003, 1027, 1040 and 1121. |
 | The page, the chart and the manual | 350 to 352, 531 to 538, and 540. |
-| Tests | 358, 362, 921, 1051, 1103, 1220 to 1223, and parts of 359, 360 and 364. 968 is a false alarm of a check. |
+| Tests | 358, 362, 921, 1051, 1103, 1220 to 1224, and parts of 359, 360 and 364. 968 is a false alarm of a check. |
 
 These are open, the worst of each kind first.
 
@@ -58,7 +58,7 @@ These are leads that nobody has followed to their end. The last check has more, 
 - By reading, a failing exit can read as clean where `process_vm_readv` is denied, and a program that embeds Python, passes it its arguments and outlives a traceback has its MPI ranks listed. `holdup_end` took 1 ms under a stack frame of 900 KiB.
 - A declared job with a dead sink once drew advice to restart its slowed source. The fix of 1190 gave three of several hundred generated jobs a short, unconfirmed lead on a healthy worker.
 - Of the manual's 4,000 random jobs, four more name a wrong machine in some window than in 2a8abeb7. Seed 97100013 of `accuracy` is slightly worse too.
-- No new tester has run the fixes of 624, 628, 720 to 722, 780 to 785, 801 to 805, 807, 808, 814, 820, 860, 975 to 979, 1020 to 1026 or 1063.
+- No new tester has run the fixes of 624, 628, 720 to 722, 780 to 785, 801 to 805, 807, 808, 814, 820, 860, 975 to 979, 1020 to 1026, 1063 or 1225.
 
 ## Older open bugs
 

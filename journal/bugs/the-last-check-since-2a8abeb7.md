@@ -67,3 +67,14 @@ Whether it does so before the script ends depends on how long the restarts take.
 ## Not run
 
 The twenty healthy minutes of Flink, Spark, PyTorch and Dask were not run, nor the mutants of the simulation. No GPU could be had. [What the fixes cost](what-the-fixes-since-2a8abeb7-cost.md) was measured on another machine.
+
+## After CI had refused that work
+
+CI failed three tests. Two were faults of the judge ([1190](1190-a-straggler-that-leaves-its-tasks.md), [1200](1200-slow-wake-ups-were-a-slow-dependency.md)), and one was a test's set-up ([1220](1220-an-old-store-with-no-hole.md)). Our own next run showed [1224](1224-a-fork-caught-the-sanitizers-allocator.md) and [1225](1225-recovery-read-the-logs-unused-part.md).
+The Spark demo then found its straggler in 16 of 16 runs, two at a time on eight cores, within 4.2 s.
+
+New testers (models) found the bugs from 1191 to 1198, and from 1240 to 1264 all but 1243. The fixes of 1191, 1194 and 1200 each needed further fixes, which only their testers showed.
+Eight more record checks lost none of 145 million acknowledged events, and saw no revised report. Two of them exited with 1 for workers that were listed though whole: one on overloaded cores, and one that looks like the checker's mistake. Neither was traced.
+Eight upgrades, from all four releases, lost nothing.
+
+The scripts, the fault scenarios and the simulation's long runs above were not repeated after these fixes. The script of 1264 has not run to its end on the fixed code. That of 1200's short breaks could not measure its harm on the busy machine, though all its jobs now had findings.

@@ -24,14 +24,19 @@ void block_signals() {
   pthread_sigmask(SIG_BLOCK, &all, nullptr);
 }
 
-std::string read_file(const std::filesystem::path& path) {
-  const Descriptor file = open_path(path, O_RDONLY);
-  std::string bytes(std::filesystem::file_size(path), '\0');
-  for (std::size_t done = 0; done < bytes.size();) {
+void read_up_to(const Descriptor& file, const std::filesystem::path& path, std::size_t size, std::string& bytes) {
+  std::size_t done = bytes.size();
+  for (bytes.resize(size); done < bytes.size();) {
     const int count = check_call(read(file.number(), &bytes[done], bytes.size() - done), "read " + path.string());
     if (count == 0) bytes.resize(done);
     done += count;
   }
+}
+
+std::string read_file(const std::filesystem::path& path) {
+  const Descriptor file = open_path(path, O_RDONLY);
+  std::string bytes;
+  read_up_to(file, path, std::filesystem::file_size(path), bytes);
   return bytes;
 }
 

@@ -1,6 +1,7 @@
 #include "ledger/wal.hpp"
 
 #include <endian.h>
+#include <fcntl.h>
 #include <isa-l/crc.h>
 #include <spdlog/spdlog.h>
 
@@ -57,23 +58,44 @@ bool has_blank_sector(std::string_view frame, std::size_t offset) {
   return false;
 }
 
+// It is read only as far as it is needed, since most of the last file is room that etcd has allocated in advance.
+class LogFile {
+ public:
+  explicit LogFile(std::filesystem::path path)
+      : path_(std::move(path)), file_(open_path(path_, O_RDONLY)), size_(std::filesystem::file_size(path_)) {}
+
+  bool reaches(std::size_t end) {
+    if (end > bytes_.size()) read_up_to(file_, path_, std::min<std::size_t>(end + kMiB, size_), bytes_);
+    return end <= bytes_.size();
+  }
+  std::string_view substr(std::size_t offset, std::size_t length) const {
+    return std::string_view(bytes_).substr(offset, length);
+  }
+
+ private:
+  std::filesystem::path path_;
+  Descriptor file_;
+  std::size_t size_;
+  std::string bytes_;
+};
+
 class LogReader {
  public:
   LogEnd end;
   ConfChanges changes;
 
   // False if the file is damaged.
-  bool read(std::string_view file, bool is_last) {
-    for (std::size_t offset = 0; offset + kLengthBytes <= file.size();) {
+  bool read(LogFile file, bool is_last) {
+    for (std::size_t offset = 0; file.reaches(offset + kLengthBytes);) {
       std::uint64_t word = 0;
-      std::memcpy(&word, &file[offset], kLengthBytes);
+      std::memcpy(&word, file.substr(offset, kLengthBytes).data(), kLengthBytes);
       word = le64toh(word);
       if (word == 0) break;
       const std::size_t length = word << 8U >> 8U;
       const std::size_t padded = length + (word >> 56U & 7U);
       offset += kLengthBytes;
       if (padded >= kMaxFrameBytes) return false;
-      if (padded > file.size() - offset) return is_last;
+      if (!file.reaches(offset + padded)) return is_last;
       if (!take(file.substr(offset, length))) return is_last && has_blank_sector(file.substr(offset, padded), offset);
       offset += padded;
     }
@@ -122,7 +144,7 @@ LogEnd read_log_end(const std::filesystem::path& etcd_directory) {
     for (const auto& entry : std::filesystem::directory_iterator(directory)) {
       if (entry.path().extension() == ".wal") files.insert(entry.path());
     }
-    const auto intact = [&](const auto& path) { return reader.read(read_file(path), path == *files.rbegin()); };
+    const auto intact = [&](const auto& path) { return reader.read(LogFile(path), path == *files.rbegin()); };
     reader.end.usable = std::ranges::all_of(files, intact) && reader.end.index > 0;
     reader.end.few_voters = count_voters(etcd_directory, reader.changes, reader.end.committed) <= kLeastMembers;
   } catch (const std::runtime_error& error) {
