@@ -11,4 +11,6 @@ The worker was then in no list, and 46 of 46 reports were falsely `complete`. A 
 **What failed.** My first fix also dated the end at the correction. A tester of it (a model) showed with `held_end_hides_a_successors_failure` that such an end outranks a successor that failed meanwhile, so that 24 of 24 reports were `complete`.
 A life now keeps the time at which it was over, and states that once the clock is right. `Stating.ALifeThatWasOverWhileTheClockWasBackGetsItsTrueTime` failed before that.
 
+The next tester (a model) stepped the date back twice (`second_step_back_hides_a_failure`). The second step moved the end out of its window, as I had spared it only from jumps forward. `Stating.ASecondJumpBackPutsOffNoFailureEither` failed before that condition was removed. No new tester has run this last change.
+
 **Test.** `Stating.AJumpThatIsUndonePutsOffNoFailureThatCameMeanwhile` stated the worker as running before the fix.

@@ -25,4 +25,5 @@ Two other forms failed the test of degrees. One bounded the paths' whole length,
 **Wrong guesses.** I first thought that the verdict was true, and that the benchmark had missed the harm because its usual includes the windows that it grades. The job's latency by the second showed otherwise.
 The first fix took 15 ms off every rise in latency, which gave an all-clear to a job that was still catching up. `NarrowAnswers` caught that.
 
-**Left.** Such calls are not named if they are slow for under half of the time, and never for 20 s. Wake-ups that add over 15 ms to the paths still draw a finding, as does a core that really slows down. The test is skipped only if other work takes 3% of a core over the whole recording.
+**Left.** For about 20 s after a real fault of that kind, a spell is confirmed as it was in 2a8abeb7 (a third tester's `spell_after_a_fault_is_confirmed`). The same count is what names a fault with short breaks, so nothing was changed. `WakeUps.ASpellSoonAfterARealFaultIsNoFault` is the expected failure.
+Such calls are not named if they are slow for under half of the time, and never for 20 s. Wake-ups that add over 15 ms to the paths still draw a finding, as does a core that really slows down. The test is skipped only if other work takes 3% of a core over the whole recording.

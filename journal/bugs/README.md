@@ -14,7 +14,7 @@ These are fixed, each as the file with its number says. Bugs from 700 on were fo
 | Missing workers | 307, 310, 421 to 429, 627, 700, 816, 900 to 906, 1006, 1011, 1013, 1016, 1060, 1100, 1101, 1106 to 1109, 1111, 1192, 1194, 1241, 1243, and most of 309 and 1242. 1264 is some 30,000 times rarer, but not impossible. 308 and 347 no longer show, but their seeds tell other stories now. |
 | Peers | 313, 320, 441 to 448, 621, 623, 625, 626, 720 to 722, 807, 808, 820, 941, 942, 944, 1182, 1225, 326 with 1010, and most of 319, 321, 624, 628 and 943. So is the collapse of 449, 314 and 303, as far as 450 jobs on three cores show. |
 | Harm to the job | 315, 461 to 464, 466 to 471, 611 to 617, 760, 801, 803 to 806, 809, 817 to 819, 821, 826, 860, 1000, 1001, 1050, 1063, 1184, 1240, and most of 465, 1064, 1120, 1191 and 1244. The timed script of 805 has not passed on the final code. |
-| Answers | 333, 501 to 514, 516 to 518, 520, 618, 780 to 785, 802, 810, 811, 813, 814, 840, 961, 962, 966, 975, 976, 978, 979, 1004, 1005, 1012, 1020 to 1026, 1028, 1029, 1041, 1042, 1061, 1062, 1065, 1180, 1181, 1190 and 1200, and parts of 331, 332, 334 to 337, 339, 340, 343 to 345, 348, 515, 519, 967, 977, 1002, 1003, 1027, 1040 and 1121. |
+| Answers | 333, 501 to 514, 516 to 518, 520, 618, 780 to 785, 802, 810, 811, 813, 814, 840, 961, 962, 966, 975, 976, 978, 979, 1004, 1005, 1012, 1020 to 1026, 1028, 1029, 1041, 1042, 1061, 1062, 1065, 1180, 1181 and 1190, most of 1200, and parts of 331, 332, 334 to 337, 339, 340, 343 to 345, 348, 515, 519, 967, 977, 1002, 1003, 1027, 1040 and 1121. |
 | The page, the chart and the manual | 350 to 352, 531 to 538, and 540. |
 | Tests | 358, 362, 921, 1051, 1103, 1220 to 1224, and parts of 359, 360 and 364. 968 is a false alarm of a check. |
 
@@ -26,7 +26,7 @@ These are open, the worst of each kind first.
 | 301, 305, 822 | A restore from disk images is not told from a power cut. No fix has been tried. |
 | 1161, 1183 | Pins past full quotas can lack copies under Healthy. In one seed, a full disk beside a nearly full store raises the floor too far. |
 | 343, 344, 348, 960, 963, 1002, 1003, 1064, 1121, 1195, 1197, 1242 | False all-clears or clean ends: small or gradual losses, an elastic job's lost sinks, 344's cut in SQL and its stop under high availability, mpi4py's `sys.exit` and `finally`, two forms of Flink's requests, one of `sigwait`, and Dask keys that name a tenant. |
-| 331, 332, 334 to 342, 345, 346, 519, 812, 964, 965, 967, 977, 1027, 1040, 1122, 1185, 1196 | Wrong or late answers, and pages for healthy jobs. Two of 96 traces miss the bar. No fix of 1122, 1185 or 1196 has been tried. |
+| 331, 332, 334 to 342, 345, 346, 519, 812, 964, 965, 967, 977, 1027, 1040, 1122, 1185, 1196, 1200 | Wrong or late answers, and pages for healthy jobs. Two of 96 traces miss the bar. No fix of 1122, 1185 or 1196 has been tried. |
 | 1102, 1104, 1110, 1112, 1193 | Processes are listed without need, after coordinators overlap, a coordinator's clock jumps, or a hello comes after a stop. |
 | 1191, 1244 | On a coroutine's stack, data can be taken for a call of `exit`. Very short Dask tasks with keys of their own are slowed, which has no expected failure. |
 | 465, 1120 | A SIGTERM from `pthread_kill`, or from `raise` in code that is not linked with the library, reads as a crash, which it did not in 2a8abeb7. The way that a stop is told rests on behaviour that Linux does not promise, and has run on one kernel. A closed standard stream looks open. |

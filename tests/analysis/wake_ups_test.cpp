@@ -17,11 +17,12 @@ struct Lookups {
   bool outputs_each_result = false;  // or else only the last of every third batch
 
   Nanos usual_call = 600 * kMicrosecond;
-  Nanos breaks = 0;  // in which all is well, at the end of every 18 s
+  Nanos breaks = 0;     // in which all is well, at the end of every 18 s
+  Nanos rest_from = 0;  // all is well for 8 s, and the story ends 5 s later
 
   std::set<std::string> answers_from(std::size_t window) const {
     constexpr WorkerId kSink = 4;
-    const int windows = breaks > 0 ? 79 : 21 + ramp;
+    const int windows = breaks > 0 ? 79 : rest_from > 0 ? static_cast<int>(rest_from / kSecond) + 13 : 21 + ramp;
     Script script(kSink + 1);
     for (WorkerId id = 1; id <= kSink; ++id) script.wait(id, 0);
     for (Nanos now = 0, batch = 0; now < windows * kSecond; now += every, ++batch) {
@@ -29,8 +30,9 @@ struct Lookups {
       script.wait(0, now + kHop);
       std::map<Nanos, WorkerId> results;
       for (WorkerId id = 1; id < kSink; ++id) {
-        const bool late =
-            now >= kWakesSlowly && (only == 0 || only == id) && (now - kWakesSlowly) % ms(18'000) < ms(18'000) - breaks;
+        const bool in_a_break = (now - kWakesSlowly) % ms(18'000) >= ms(18'000) - breaks ||
+                                (rest_from > 0 && now >= rest_from && now < rest_from + ms(8000));
+        const bool late = now >= kWakesSlowly && (only == 0 || only == id) && !in_a_break;
         const Nanos added = ramp == 0 ? longer : std::min(longer, longer * ((now - kWakesSlowly) / kSecond) / ramp);
         Nanos answered = now + ms(2) + (late ? longer_run : 0) + (id + batch) % 3 * kHop / 5 - 1;
         script.message(0, now + kHop / 2, id, now + 2 * kHop);
@@ -80,6 +82,11 @@ TEST(WakeUps, NorCallsThatAreSlowButForShortBreaks) {
 TEST(WakeUps, LongCallsThatGrowByDegreesAreNamedToo) {
   const Lookups creeping{.longer = ms(33), .every = ms(200), .ramp = 120, .usual_call = ms(16)};
   EXPECT_OPEN_BUG(1197, creeping.answers_from(130), Not(Contains("fine none")));
+}
+
+TEST(WakeUps, ASpellSoonAfterARealFaultIsNoFault) {
+  const Lookups again{.longer = ms(3), .every = ms(200), .rest_from = ms(60'000)};
+  EXPECT_OPEN_BUG(1200, again.answers_from(66), ElementsAre("fine none"));
 }
 
 // Where results come this often, nothing holds them back, so the paths are the whole of the latency.

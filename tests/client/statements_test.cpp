@@ -410,6 +410,17 @@ TEST_F(Stating, AJumpThatIsUndonePutsOffNoFailureThatCameMeanwhile) {
   EXPECT_THAT(cluster.statements(kGoodbye), SizeIs(1));
 }
 
+TEST_F(Stating, ASecondJumpBackPutsOffNoFailureEither) {
+  const segment::Key life = open(0);
+  keep_up(25);
+  courier->restamp(-3000, {});
+  courier->fail(life, now() - 300 * kSecond);
+  running.erase(life);
+  for (const SliceId slices : {-1000, 4000}) courier->restamp(slices, {});
+  keep_up(30);
+  EXPECT_THAT(cluster.stated.back().lives, ElementsAre(Field(&wire::Life::state, LifeState::failed)));
+}
+
 // A later time would outrank the life of a successor that began meanwhile.
 TEST_F(Stating, ALifeThatWasOverWhileTheClockWasBackGetsItsTrueTime) {
   const segment::Key life = open(0);

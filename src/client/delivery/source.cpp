@@ -287,14 +287,14 @@ void Source::note_filed(const wire::Statement& statement, WindowId window) {
   lossy_.erase(lossy_.begin(), lossy_.lower_bound(statement.window));
 }
 
-// After a jump back, an end or a close is held in the next window, which is then ahead of the clock. A jump forward
-// moves it only as far as it moves the clock, so that it still follows all that came before.
+// After a jump back, an end or a close is held in the next window, which is then ahead of the clock. Another jump
+// moves it only if the clock then passes it, so that it still follows all that came before.
 std::function<SliceId(SliceId)> Source::mover(SliceId slices) const {
-  const bool makes_up = slices > 0 && cut_before_ != 0 && window_of(cut_before_) < next_;
+  const bool is_ahead = cut_before_ != 0 && window_of(cut_before_) < next_;
   const auto held = slices_.lower_bound(first_slice(next_));
   const SliceId reached = std::max(cut_before_, held == slices_.begin() ? 0 : std::prev(held)->first);
   return [=, held_from = first_slice(next_)](SliceId slice) {
-    return makes_up && slice >= held_from ? std::max(slice, reached + slices) : slice + slices;
+    return is_ahead && slice >= held_from ? std::max(slice, reached + slices) : slice + slices;
   };
 }
 
