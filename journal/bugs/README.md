@@ -1,7 +1,69 @@
 # The list of bugs
 
-Bugs 401 to 628 were found by testers in 2a8abeb7, and 301 to 365 were collected from its records. Bugs 201 to 249 were found by testers in 5d27c27. Bugs 101 to 193 were found by testers in 5e0184b, and 1 to 76 were collected from its journal, manual and tests. Each file in this folder tells of the bugs in its name, or of later finds.
+Bugs from 1301 on were found by testers in 91d9e291, which is 0.5.0. Bugs 401 to 628 were found by testers in 2a8abeb7, and 301 to 365 were collected from its records. Bugs 201 to 249 were found by testers in 5d27c27. Bugs 101 to 193 were found by testers in 5e0184b, and 1 to 76 were collected from its journal, manual and tests. Each file in this folder tells of the bugs in its name, or of later finds.
 The testers are models. The README's known issues name the expected failure of each open bug.
+
+## The bugs of 91d9e291
+
+Each has a paragraph of its own, so that changes to two of them merge. When you close one, replace "Open" with "Fixed", and name the test that failed without the fix and the file that tells of it. Give the same kind of paragraph to an older bug that you close, in order of number, and delete its entry in `docs/known-issues.md`.
+
+**1301.** A process restarts cleanly and its successor cannot reach the cluster. Every later report is `complete`. Open.
+
+**1302.** An elastic job with no coordinator forgets a cut-off process after 60 s, and then gives `complete` all-clears. Open.
+
+**1303.** Ctrl-C, SIGHUP, a container's stop, and a clean exit during a restart of the peers page as crashes. Open.
+
+**1304.** After an upgrade or a change of token, healthy jobs are reported as crashed, and page. Open.
+
+**1305.** Two unrelated programs with the same default name displace each other, and a straggler goes unnamed. Open.
+
+**1306.** On the page, a killed job "has just begun", its old green verdict returns as live, and a relaunched job reads as crashed. Open.
+
+**1310.** A healthy Flink job with asynchronous I/O is called a slow network whenever it is flat out. Open.
+
+**1311.** A healthy job that starts with a backlog pages as `starved`. Open.
+
+**1312.** A job that is speeding up is given a tenth of its usual throughput, and an absurd gain from more workers. Open.
+
+**1313.** A restart of a healthy machine is advised while a job catches up, or after the fault has ended. Open.
+
+**1314.** The verdict hops among workers that share a disk, a process or a host. Open.
+
+**1315.** More input is taken for a fault, and pages, though the job keeps up. Open.
+
+**1316.** A window is judged alone though the step is longer, which gives false pages and false all-clears. Open.
+
+**1317.** The verdict is `unexplained` beside one stage that has the whole path. Open.
+
+**1318.** A stage with too few tasks gets an all-clear, or advice to add workers, while most slots idle. Open.
+
+**1319.** All-clears while checkpoints fail, while an executor has been throttled from the start, and while input comes ever later. Open.
+
+**1320.** One host's slow network card is put down to the whole network, or to other hosts. Open.
+
+**1321.** Cache misses are called a slow executor. A Databricks log is refused. An idle GPU is counted as work. Open.
+
+**1322.** Flink's waits in delta joins, keyed asynchronous look-ups and asynchronous state are recorded as work. Open.
+
+**1323.** An elastic job that has just grown is "losing 0%" at 74% of its throughput. Open.
+
+**1330.** After an outage the present waits behind the backlog, for up to several minutes. Open.
+
+**1331.** Too many jobs collapse a cluster, and every job suffers. Open.
+
+**1332.** A job of 16,384 workers has partial reports and undelivered events when a peer is killed. Open.
+
+**1333.** When all of 16,384 ranks meet in each collective, one window's walk takes 2 to 20 s. Open.
+
+**1334.** A restarted ledger member reads etcd in quadratic time. Open.
+
+**1335.** A wiped peer of a fleet is slow to be ready, in proportion to the history. Open.
+
+**1336.** A certificate that is renewed in place is ignored, and nothing warns of its expiry. Open.
+
+**1337.** The chart forbids `pidfd_getfd`, so removing an unreachable member can stall reports. The image has an etcd that is no longer supported. Open.
+
+**1338.** `scripts/package` silently leaves the jars out. The Flink build fails with `FLINK_HOME` at 1.20.1. The library does not load on older systems. Open.
 
 ## The bugs of 2a8abeb7
 
