@@ -1,7 +1,7 @@
 # The time to an answer, when two things fail at once
 
 `bench/answers/run.py` begins a fault and a failure in the same second, on real processes, and asks `holdup why` until the answer stays right. A wrong answer at any time counts as never.
-[The manual](../docs/early-answers.md#figures) has the table. These are the misses that it found.
+[The manual](../bench/answers/README.md) has the table. These are the misses that it found.
 
 | miss | cause | change |
 |---|---|---|

@@ -1,7 +1,7 @@
 # Early answers
 
 **Problem.** A report waits 6 s for anyone whose events could still come. So a fault that began as a process finished, froze or lagged was named after 7 to 8 s, against a goal of 3.
-[Sealing sooner](early-sealing.md) risks a report's events. We leave the reports alone, and answer meanwhile from what has arrived. [The manual](../docs/early-answers.md) has the rules.
+[Sealing sooner](early-sealing.md) risks a report's events. We leave the reports alone, and answer meanwhile from what has arrived. [The manual](../src/early/README.md) has the rules.
 
 ## Late or silent
 

@@ -3,7 +3,7 @@
 **Problem.** A job declared its workers as it opened. Declaring 16 and running four made every report partial, so nothing that autoscales could be watched. Dropping the declaration is easy. But the declaration was
 also what let a window be sealed at once: with it gone, some process could always be about to turn up, and every report waits 6 s. And an engine that scales down kills its executors, which looks like a crash.
 
-**Choice.** The process that hands out work states which processes there are, and why each has gone. [The manual](../docs/membership.md#elastic-jobs) has the rules.
+**Choice.** The process that hands out work states which processes there are, and why each has gone. [The manual](../src/assembler/README.md#elastic-jobs-and-coordinators) has the rules.
 
 ## Options
 

@@ -1,7 +1,7 @@
 # Judging a job that scales
 
 **Problem.** With its past carried across joins and leaves, the judge still treated scaling as it does in a declared job. A job that was scaled down stayed a `slow_operator` until someone accepted it, a lost
-worker stayed the verdict for as long as it was missing, and a driver without executors had no verdict that meant "idle". [The manual](../docs/elastic.md) has the rules that were chosen.
+worker stayed the verdict for as long as it was missing, and a driver without executors had no verdict that meant "idle". [The manual](../docs/your-own-engine.md#workers-that-come-and-go) has the rules that were chosen.
 
 ## Throughput after a scale-down
 

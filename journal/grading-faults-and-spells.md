@@ -30,7 +30,7 @@ A hot partition is sized so that its task ends several times during the fault; o
 
 ## Engine 6 beside engine 5
 
-The first run of 4,000 mixed seeds from 50,000,000, in four parts. Half of the jobs told each optional field to engine 6. [Accuracy](../docs/accuracy.md#results) has the tables.
+The first run of 4,000 mixed seeds from 50,000,000, in four parts. Half of the jobs told each optional field to engine 6. [Accuracy](../bench/accuracy/README.md#results) has the tables.
 
 | figure | aim | engine 5 | engine 6 |
 |---|---|---|---|

@@ -1,7 +1,7 @@
 # An independent check of the budget, launches, membership and engine 4
 
 **Problem.** The memory budget, backlogs, membership, launches, exports, segment format 2 and the judge all changed at once. Each came with tests
-by its author. This check began from the documents, and asked what the [harness](../docs/fault-testing.md) would not notice.
+by its author. This check began from the documents, and asked what the [harness](../tests/faults/README.md) would not notice.
 
 All runs were on 3 to 11 cores of a shared 32-core virtual machine, at load averages of 30 to 104. Each figure is one run unless it says otherwise.
 

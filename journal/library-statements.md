@@ -67,7 +67,7 @@ Of the 52 scripts about lives, the client, histories and the core, 43 passed unc
 | `core/damaged_ledger_database` | It looks for the bytes of the old job record. It passes when it looks for the new ones. |
 | `history/kb9_quick_restarts` | It objects to a worker that is listed though all its events were acknowledged. In a second that two launches share, the later one's events are now acknowledged and set aside, so the report is rightly partial. No second with one launch was listed. |
 | `history/campaign` | It objects to that too, to first and last reports that take 6.3 s, and to a worker that is listed before it has started. |
-| both campaigns | Where a larger launch began in a smaller one's last second, the events of its further workers were counted only under `missing`. [The larger launch now has that window](../docs/membership.md#launches). |
+| both campaigns | Where a larger launch began in a smaller one's last second, the events of its further workers were counted only under `missing`. [The larger launch now has that window](../src/assembler/README.md#launches). |
 
 With that change and three cores, `lives/campaign` made 17 faults under 287 processes, and found no lost event and no false `complete` in 2,794 reports. It still objects to one: a job's
 first report lists a worker that was opened just after that window's close. The old introductions excused such a worker. Excusing it again would need the seal to read the statements of

@@ -3,7 +3,7 @@
 **Problem.** Every peer took part in every window of every job, and every report went through etcd and was synced on every disk. So a small job cost 33 ms of CPU a second, more peers carried no more jobs,
 and the limit was 256. The goal was 2,000 jobs of 8 workers at 1,000 events a second on 8 cores, which is 4 ms a job, with every report within 2 s, and 1.8 times the jobs for twice the peers.
 
-**Outcome.** A job costs 6 to 9 ms, so the goal for CPU is missed by half or more. [Many jobs](../docs/many-jobs.md) describes the design.
+**Outcome.** A job costs 6 to 9 ms, so the goal for CPU is missed by half or more. [Many jobs](../src/cluster/README.md#fleets) describes the design.
 
 All figures are single runs of `bench/fleet/run_fleet.py` on a 32-core AMD EPYC virtual machine. In these, at `4ee75dd4`, it was otherwise idle, and the peers had 20 cores.
 

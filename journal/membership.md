@@ -12,7 +12,7 @@ They have one cause. Silence meant "ended" or "lost" depending on hints, and the
 not ordered with the windows. [launches.md](launches.md) describes that design.
 
 **Choice.** Silence always means "lost". A source says hello, closes each window with a watermark, and says goodbye. These
-are stored and fenced like segments, and one pure function decides. [The manual](../docs/membership.md) has the rules.
+are stored and fenced like segments, and one pure function decides. [The manual](../src/assembler/README.md) has the rules.
 
 ## Options
 

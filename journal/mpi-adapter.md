@@ -2,7 +2,7 @@
 
 The aim was an `LD_PRELOAD` library that tells the truth about waiting, numbers messages so that both ends agree, and cannot
 change or hang a program. Figures are from four ranks on a 32-core virtual machine. Development ran at a load average of 45
-to 75, where other processes make real stragglers; [docs/mpi.md](../docs/mpi.md) has the current figures.
+to 75, where other processes make real stragglers; [docs/mpi.md](../adapters/mpi/README.md) has the current figures.
 
 ## Agreeing without messages
 

@@ -2,7 +2,7 @@
 
 This was the manual's page for release 0.4.0, before the [lazy engine](lazy-engine.md), ranges and shedding.
 
-The load is the [virtual job](../docs/synth.md#the-virtual-job), with new data in every run and another 3x straggler every 9 or 10 s. Every event is counted, and misses are in bold.
+The load is the [virtual job](../src/synth/README.md#the-virtual-job), with new data in every run and another 3x straggler every 9 or 10 s. Every event is counted, and misses are in bold.
 
 ## Release 0.4.0
 
@@ -16,7 +16,7 @@ the second with `--finished-worker`. All reports were complete, and none named a
 | CPU of all peers and etcd | 1.8 to 1.9 cores | 1.9 to 2.0 cores | 3 |
 | memory of the largest peer | 0.6 GB | 1.45 to **1.51 GB** | 1.5 GB |
 
-In the second case every window waits for the worker to [return](../docs/guarantees.md), and is held in memory meanwhile. [Flink](../docs/flink.md#verdicts) and [MPI](../docs/mpi.md#verdicts) have the times for small real jobs.
+In the second case every window waits for the worker to [return](../docs/guarantees.md), and is held in memory meanwhile. [Flink](earlier-measurements.md#flink) and [MPI](earlier-measurements.md#mpi) have the times for small real jobs.
 
 The sections below were measured before 0.4.0, at `ee533c9` unless another commit is named.
 
@@ -96,7 +96,7 @@ every event.
 
 ## A real job on 890 machines
 
-The [real synthetic job](../docs/synth.md#the-real-job) ran at `b9d3933` on 890 virtual machines, all but four with one core, against three 8-core peers with
+The [real synthetic job](../src/synth/README.md#the-real-job) ran at `b9d3933` on 890 virtual machines, all but four with one core, against three 8-core peers with
 TLS. Every 20 s came another fault: a 3x straggler, a link 100 ms slower, or a 4x hot key. One peer was killed halfway. The options were
 `--rate 5000 --load 0.15`, since each machine's tunnel takes much of its core.
 
@@ -113,7 +113,7 @@ load held is 237M events/s, as four jobs, and 212M as one.
 
 A slice goes to one peer and is surveyed by one thread, so a larger job's reports take longer however many peers there are. That is what
 breaks first. Give the peers of a job of 1,000 busy workers or more several cores each. At 2,000 workers, bursts
-also reach the [limit](../docs/limits.md) of 67M events a slice, and the excess is refused.
+also reach the [limit](../docs/reference/limits.md) of 67M events a slice, and the excess is refused.
 
 A job of 10,000 workers at the same rate would make 1.5G events a second. By proportion, that is 50 to 60 cores and 8 GB/s of synced
 writes, so about 100 peers at 80 MB/s each. But each slice would be a 400 MB burst at one peer, and 150M events and 1.7 GB for one thread,
@@ -123,9 +123,9 @@ which takes seconds. It would need slices split by worker among threads or peers
 
 | what | where |
 |---|---|
-| the cost inside a job | [the client library](../docs/client.md#cost), [Flink](../docs/flink.md), [MPI](../docs/mpi.md) |
-| `holdup analyze` | [traces](../docs/traces.md#speed) |
-| TLS | [the wire](../docs/wire-format.md#cost) |
+| the cost inside a job | [the client library](../bench/client/README.md), [Flink](../adapters/flink/README.md), [MPI](../adapters/mpi/README.md) |
+| `holdup analyze` | [traces](../bench/engine/README.md#analysing-files) |
+| TLS | [the wire](../bench/README.md#parts) |
 
 ## Faults on separate machines
 

@@ -96,7 +96,7 @@ second sooner, and that time grows more slowly with the job.
 **It loses more in the walk.** The path changes worker about 7,000 times a window, and each change waits for the last. On
 idle loopback a call takes 55 to 90 µs, and under load about twice that. So it does keep up here, but its worst windows
 use up the goals of 1 s and 2 s before any report is written. Each further 0.1 ms between two peers would add 0.65 s; at
-the round trips of 1 to 3 ms that [our separate machines](../docs/fault-testing.md) had, the walk would take 3 to 10 s.
+the round trips of 1 to 3 ms that [our separate machines](../tests/faults/README.md) had, the walk would take 3 to 10 s.
 That is arithmetic, not a run. A straggler does not shorten the path much: one trial with a 3x straggler among 1,000
 workers still made 5,400 calls. The way out is to send every wait of a slice to one peer, which is placement by slice
 again, after a shuffle.

@@ -44,7 +44,7 @@ warnings and tracebacks were the same. FSDP was run from 2.8, and the pipeline o
 
 ## Verdicts
 
-[The manual](../docs/pytorch.md#measured) has the table: 440 of 465 owed windows, or 94.6%, against a goal of 95%. The truths are the injected faults. nanoGPT and the FSDP2 example
+[The manual](earlier-measurements.md#pytorch) has the table: 440 of 465 owed windows, or 94.6%, against a goal of 95%. The truths are the injected faults. nanoGPT and the FSDP2 example
 were edited only to run on a CPU and for longer.
 
 - A slow link under collectives was first right in 0 of 72 windows: the verdict was `unexplained` or `none`. The judge then learnt to call slow collectives a slow network, and the same traces gave

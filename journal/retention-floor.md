@@ -5,7 +5,7 @@ fix added a case: heirs, wards, doomed windows, evictions out of turn. Three of 
 left single copies under Healthy. The census of the simulation needed its own model of each peer's eviction, and excused what that model could not place. Two seconds of read errors on all peers erased 39 of 41 reports.
 
 **Decision.** Deletion needs permission. The ledger holds a floor for each stream, and a store deletes only below it. Nothing races, because a peer that cannot get permission fills up and turns sources away.
-The census now has one rule with no exceptions: what the ledger has not retired is on two disks at each Healthy, and never leaves a disk. [The manual](../docs/copies.md) has the rules.
+The census now has one rule with no exceptions: what the ledger has not retired is on two disks at each Healthy, and never leaves a disk. [The manual](../src/replication/README.md) has the rules.
 
 ## Who may raise the floor
 

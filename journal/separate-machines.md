@@ -1,7 +1,7 @@
 # What separate machines showed
 
 **Problem.** On one machine every process has the same clock, and a round trip costs microseconds. The harness and the peers had
-only ever met that. [The manual](../docs/fault-testing.md) has the runs and their figures.
+only ever met that. [The manual](../tests/faults/README.md) has the runs and their figures.
 
 ## The checker assumed one clock
 

@@ -2,7 +2,7 @@
 
 **Problem.** Above 100% load the cluster never caught up. Sources' buffers overflowed at different moments, so reports
 ended late *and* too ragged to judge. The goal was an answer in 10 s at 150% load, whole reports 15 s after it, and 3 s
-for a small job beside it. [docs/overload.md](../docs/overload.md) says what was built.
+for a small job beside it. [docs/overload.md](../docs/cluster.md#overload) says what was built.
 
 ## What to drop
 

@@ -5,7 +5,7 @@ reasoned about, and their bugs need three or four things to go wrong in the righ
 
 ## How it is built
 
-The real peers, stores, couriers and engine run in one thread on simulated parts; [the manual](../docs/simulation.md) lists the faults and
+The real peers, stores, couriers and engine run in one thread on simulated parts; [the manual](../tests/sim/README.md) lists the faults and
 checks. A seed takes about 0.1 s.
 
 - **Each seed draws one to eight kinds of fault**, not a little of all. A run with only wipes and cuts gets deep into those.

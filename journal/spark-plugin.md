@@ -34,7 +34,7 @@ Those that were not chosen were not built.
 | A soak of 8 minutes paged in 4 of 8 phases | An application at rest was `starved`. | The driver tells its backlog, and the judge knows jobs that work on demand. | No page in 20 minutes |
 | One large partition of an application's only job: 7 s | With no past, evidence grew slowly. | In the judge | 3 s |
 
-[The manual](../docs/spark.md#verdicts) has the final figures. They come from the recorded events of the live runs, analysed again after the judge's last changes.
+[The manual](earlier-measurements.md#spark) has the final figures. They come from the recorded events of the live runs, analysed again after the judge's last changes.
 Graded live, by the judge of the time, those runs had 163 of 175 owed windows right. The judge was changed after reading earlier runs of `sql`,
 `stream` and `rdd`, and this run of `pi`, so the figures are not from programs that were kept back. Faults of 13 s leave few owed windows where steps are long, and none for two faults.
 

@@ -20,7 +20,7 @@ four of five. Healthy LAMMPS sets the floor: one rank was 1.29x slower than the 
 | with stalls, silent workers, stages, crews and aligned clocks | 87.5% | 279 | 415 | 0 |
 | with pauses, polled and remembered links, and wake-ups not counted as runs | 99.4% | 40 | 10 | 0 |
 
-These are windows of the tuning set, 5,035 of which are owed an answer. [The accuracy page](../docs/accuracy.md) has today's figures.
+These are windows of the tuning set, 5,035 of which are owed an answer. [The accuracy page](../bench/accuracy/README.md) has today's figures.
 
 ## Each miss and its root
 
@@ -150,7 +150,7 @@ Wrong turns:
 
 On held-out seeds that had never been run, these changes took 99 wrong windows to 64 and 16 false to 7, and left the share of
 right ones at 98.7%. So most of the fixes were of rare cases, and each new draw brings others.
-[The accuracy page](../docs/accuracy.md) has the figures.
+[The accuracy page](../bench/accuracy/README.md) has the figures.
 
 - Networks have [a page of their own](network-verdicts.md).
 - Later misses, and healthy LAMMPS, are in [rare verdicts](rare-verdicts.md).

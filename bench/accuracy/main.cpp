@@ -1,4 +1,4 @@
-// The accuracy suite; docs/accuracy.md describes its method.
+// The accuracy suite; bench/accuracy/README.md describes its method.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>

@@ -1,4 +1,4 @@
-// How often early answers are wrong; docs/early-answers.md describes the method.
+// How often early answers are wrong; bench/answers/README.md describes the method.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>

@@ -1,4 +1,4 @@
-# docs/kubernetes.md explains how to install and upgrade.
+# deploy/helm/README.md explains how to install and upgrade.
 
 image:
   repository: ""  # where you pushed the image that scripts/image made

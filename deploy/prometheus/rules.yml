@@ -1,6 +1,6 @@
 # Alerts for holdup. Scrape every peer: several tell of each job, and the rules merge them, so that losing a peer
 # neither repeats an alert nor ends one. Give each cluster a scrape job of its own, whose name begins with "holdup".
-# docs/alerts.md explains each alert.
+# docs/reference/metrics.md explains each alert.
 groups:
   - name: holdup
     rules:

@@ -1,6 +1,6 @@
 # 1182: The connections for signals took the places of events
 
-**Found by** the fault scenario `one_job_too_many`, the first time that it was played after [a stop came to be told by the kernel](../../docs/client.md#signals). A peer with 256 MB refused the 174th of 256 jobs, for having too many connections.
+**Found by** the fault scenario `one_job_too_many`, the first time that it was played after [a stop came to be told by the kernel](../../src/client/README.md#signals). A peer with 256 MB refused the 174th of 256 jobs, for having too many connections.
 
 **Cause.** Each job handle leaves a will with two peers, on connections of their own. Those counted against the limit like any other, so three peers carried only three fifths as many processes as in 2a8abeb7.
 Reading showed two more faults. A refused will made its process pause all calls to that peer, also on the connection that it already had. And each handle tried again four times a second, with a TLS handshake each time.

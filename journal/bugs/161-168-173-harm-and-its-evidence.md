@@ -8,7 +8,7 @@
 | 168 | "It keeps up" beside a backlog of 70,000, and "held up by kafka" beside one of 0. | The judge did not read `backlog`. | A backlog that climbs is a harm, and the fetches of a source that has caught up are waits for input. While it is too soon to say, the text gives no all-clear. |
 | 173 | `fine` at a throughput of 0.3, as one rank began its checkpoint. | Health was `fine` until a test had named something. | Half of the throughput lost is `slower` at once, with the verdict `unknown`. A stage that was the last incident needs one window when it returns. |
 
-**Tests.** `Latency.TheDriftOfTwoTimersIsNoHarm`, `Backlog.*`, `Health.*`, and the [check for contradictions](../../docs/accuracy.md#contradictions) on every report.
+**Tests.** `Latency.TheDriftOfTwoTimersIsNoHarm`, `Backlog.*`, `Health.*`, and the [check for contradictions](../../bench/accuracy/README.md#contradictions) on every report.
 
 **What failed.** Calling any twofold harm `slower` in its second window made healthy graph jobs `unknown` in 20 windows of the hand-written suite, as a superstep may send little. It now needs outputs, and a third window.
 

@@ -19,7 +19,7 @@ Each has an expected failure: `accuracy_open_*` in `bench/accuracy/CMakeLists.tx
 
 | bug | what is left | why |
 |---|---|---|
-| 22, 30, 67 | The goals of [accuracy](../../docs/accuracy.md) are missed, and the suite is not back at 99.6%. | Most misses are mild standing faults and the extent of a network fault. A lower allowance buys the first with false findings. |
+| 22, 30, 67 | The goals of [accuracy](../../bench/accuracy/README.md) are missed, and the suite is not back at 99.6%. | Most misses are mild standing faults and the extent of a network fault. A lower allowance buys the first with false findings. |
 | 21, 27 | Healthy `hpcc` on two ranks still had a rank accused in 44 of 175 windows, and LAMMPS in 21 of 43 outside its faults. | Measured once, before the rule on spells, at a load average of 170 to 400 with builds on the ranks' cores. Some were real waits for a core, and some are `hpcc`'s runs on one rank. No run on quiet cores was made. |
 | 26 | Hedged requests hide slow hosts. | The path avoids them, as the hedge was meant to. |
 | 31 | More work that nothing counts is `slow_worker`. | Without records the two look alike. No restart is advised. |

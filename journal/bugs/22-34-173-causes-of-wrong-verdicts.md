@@ -1,7 +1,7 @@
 # 22, 32, 34, 69, 173: causes of wrong verdicts
 
 **Found by** reading the worst misses of 5,500 random jobs and two rounds of the suite, and by the testers of the clients and of the connectors.
-The gains are in windows of those jobs, which were tuned on. [Accuracy](../../docs/accuracy.md) has figures from unseen seeds.
+The gains are in windows of those jobs, which were tuned on. [Accuracy](../../bench/accuracy/README.md) has figures from unseen seeds.
 
 | how it showed | cause | fix | gain | test |
 |---|---|---|---|---|

@@ -69,5 +69,5 @@ The five scripts pass, with their controls, and so does that of 818 with `--toge
 - A stop loses the events that were not yet delivered, which the released handler waited for. Its window also lists the workers that had ended, and waits for its grace or for the process's dismissal.
 - Worker numbers and a few flags travel outside TLS.
 - It depends on behaviour that Linux does not promise, and was run only on 7.3. Where that differs, a stop reads as a crash.
-- [Some stops read as crashes](../../docs/client.md#signals). **One is a SIGTERM that the job sends to a single thread with `raise`**, which the released handler and the witness both saw.
+- [Some stops read as crashes](../../src/client/README.md#signals). **One is a SIGTERM that the job sends to a single thread with `raise`**, which the released handler and the witness both saw.
   `test_a_sigterm_that_the_job_raises_itself_is_no_crash` is expected to fail, and two tests that used `raise` now use `kill`.

@@ -1,7 +1,7 @@
 # The list of bugs
 
 Bugs from 1301 on were found by testers in 91d9e291, which is 0.5.0. Bugs 401 to 628 were found by testers in 2a8abeb7, and 301 to 365 were collected from its records. Bugs 201 to 249 were found by testers in 5d27c27. Bugs 101 to 193 were found by testers in 5e0184b, and 1 to 76 were collected from its journal, manual and tests. Each file in this folder tells of the bugs in its name, or of later finds.
-The testers are models. The README's known issues name the expected failure of each open bug.
+The testers are models. [The known issues of 0.5.0](known-issues-of-0.5.0.md) name the expected failure of each older open bug.
 
 ## The bugs of 91d9e291
 

@@ -76,7 +76,7 @@ it was named in 5 of 25 windows, and in none if the ranks yield. So the test nee
 
 ## Against 5e0184b
 
-[Accuracy](../../docs/accuracy.md#results) has the table, of first runs. The same simulator and grader were built against each engine. Engine 4's row for round 9000 was not run again.
+[Accuracy](../../bench/accuracy/README.md#results) has the table, of first runs. The same simulator and grader were built against each engine. Engine 4's row for round 9000 was not run again.
 On the unseen plain seeds, wrong machines, false all-clears and false findings are each under half of 5e0184b's. On the everyday seeds, wrong machines are 3 for 5. The suite stays at 97.2%, short of 99.6%.
 The changes on this page moved no count on 660 other random jobs, in the suite or in any recording.
 

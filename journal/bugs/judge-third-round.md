@@ -49,7 +49,7 @@ One of the nine farms still reaches 70 harmed seconds (5e0184b: 303). The other 
 
 ## Against 5e0184b
 
-[Accuracy](../../docs/accuracy.md#results) has the table. Each job's observations were made once, judged by both engines, and graded by the same code; on 30 seeds that gave the counts of `accuracy` itself.
+[Accuracy](../../bench/accuracy/README.md#results) has the table. Each job's observations were made once, judged by both engines, and graded by the same code; on 30 seeds that gave the counts of `accuracy` itself.
 On unseen seeds, wrong machines, false all-clears and false findings are each under half of 5e0184b's. The suite is at 97.2%, and misses its 99.6%.
 Two recordings are worse than 5e0184b in one count: the SQL hot key has 15 windows of `none` for 7, with 2 wrong for 14, and LAMMPS on slow cores has 8 false findings for 7.
 

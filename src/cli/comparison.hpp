@@ -38,7 +38,7 @@ struct Side {
   int partial = 0;
 };
 
-// As docs/deploys.md describes. Throws Error if a side has too few reports.
+// As docs/reference/commands.md describes. Throws Error if a side has too few reports.
 api::Json compare_sides(const Side& before, const Side& after);
 
 }  // namespace holdup::cli

@@ -45,7 +45,7 @@ traces::Trace Recording::read_trace() {
     if (format.empty()) throw Error(printable(error.what()));  // it may quote the file
     throw Error(
         printable(fmt::format("{} looks like {}. holdup reads its own traces and bundles, Spark event logs and "
-                              "PyTorch profiler traces: see docs/traces.md",
+                              "PyTorch profiler traces: see docs/reference/traces.md",
                               input_->name(), format)));
   }
 }

@@ -1,4 +1,4 @@
-// A trace in JSON Lines: one event on each line, as docs/traces.md lists them.
+// A trace in JSON Lines: one event on each line, as docs/reference/traces.md lists them.
 #pragma once
 
 #include "traces/input.hpp"

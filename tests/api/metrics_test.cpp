@@ -29,7 +29,7 @@ TEST(Metrics, ASpellThatANewRunWillContinueDoesNotEndBeforeItsFirstReport) {
   EXPECT_THAT(metrics_after_harm(2, 27, 34), testing::HasSubstr("harmed_seconds{job_name=\"j\"} 70\n"));
 }
 
-// docs/alerts.md gives this number.
+// docs/reference/metrics.md gives this number.
 TEST(Metrics, AJobHasAtMost71Series) {
   TestPeer peer;
   Json more{{"health", {{"throughput", 0.5}, {"latency", 2}, {"since_output_ms", 10}}}};

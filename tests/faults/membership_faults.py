@@ -61,7 +61,7 @@ def dead_member_replaced(bed: Bed) -> None:
 @scenario(UNNOTICED, Setup(hosts=True), quick=True)
 def behind_the_documented_firewall(bed: Bed) -> None:
     """Peers reach only those ports of each other that the manual's table opens to them."""
-    table = re.findall(r"^\| (\d{4}) \| ([^|]*) \|", (ROOT / "docs/deploying.md").read_text(), re.MULTILINE)
+    table = re.findall(r"^\| (\d{4}) \| ([^|]*) \|", (ROOT / "docs/getting-started.md").read_text(), re.MULTILINE)
     ports = ",".join(port for port, callers in table if "peers" in callers)
     rule = f"iifname eth0 ip saddr != {SOURCES_IP} tcp flags == syn tcp dport != {{{ports}}} drop"
     for number in FOUNDERS:

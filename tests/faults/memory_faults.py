@@ -1,4 +1,4 @@
-"""Input of awkward shapes, all within docs/limits.md, for peers with little memory. The recorded job is a bystander."""
+"""Awkward input, all within docs/reference/limits.md, for peers with little memory. The recorded job is a bystander."""
 
 import contextlib
 import http.client

@@ -1,4 +1,4 @@
-"""The image and the Helm chart, as docs/kubernetes.md uses them."""
+"""The image and the Helm chart, as deploy/helm/README.md uses them."""
 
 import os
 import re

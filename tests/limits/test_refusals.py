@@ -1,4 +1,4 @@
-"""Rows of docs/limits.md, as a user meets them: at the limit it works, and past it the cause is named."""
+"""Rows of docs/reference/limits.md, as a user meets them: at the limit it works, and past it the cause is named."""
 
 import contextlib
 import http.client

@@ -1,4 +1,4 @@
-// One random job: its trace, and what is due in each window. docs/accuracy.md gives the rules.
+// One random job: its trace, and what is due in each window. bench/accuracy/README.md gives the rules.
 #pragma once
 
 #include "command.hpp"

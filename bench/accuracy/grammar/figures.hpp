@@ -1,5 +1,5 @@
 // Counts faults and spells, where marks.hpp counts windows. A spell is a run of windows with the same finding, which is
-// what someone on call would count as one mistake. docs/random-jobs.md defines each figure.
+// what someone on call would count as one mistake. bench/accuracy/grammar/README.md defines each figure.
 #pragma once
 
 #include "marks.hpp"

@@ -1,4 +1,4 @@
-// The report's JSON, which docs/reports.md describes.
+// The report's JSON, which docs/reference/reports.md describes.
 #pragma once
 
 #include "analysis/window/observation.hpp"

@@ -1,6 +1,6 @@
 package holdup;
 
-/** How a job is opened. What is not set has the default that docs/client.md gives. */
+/** How a job is opened. What is not set has the default that holdup.h gives. */
 public final class Options {
   String run;
   String cluster;

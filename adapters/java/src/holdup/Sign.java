@@ -1,6 +1,6 @@
 package holdup;
 
-/** The vital signs, in the order of holdup.h. docs/vital-signs.md describes them. */
+/** The vital signs, in the order of holdup.h. docs/reference/reports.md describes them. */
 public enum Sign {
   SAMPLED_NS,
   CPU_NS,

@@ -1,4 +1,4 @@
-"""Records a Dask cluster that has `--preload holdup.dask` on its scheduler and workers. See docs/dask.md."""
+"""Records a Dask cluster that has `--preload holdup.dask` on its scheduler and workers. See adapters/dask/README.md."""
 
 from __future__ import annotations
 

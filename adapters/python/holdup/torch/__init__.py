@@ -1,1 +1,1 @@
-"""Records an unchanged PyTorch script: `torchrun ... -m holdup.torch train.py ARGS`. See docs/pytorch.md."""
+"""Records an unchanged PyTorch script: `torchrun ... -m holdup.torch train.py ARGS`. See adapters/torch/README.md."""
