@@ -30,5 +30,8 @@ Commands and settings come from `--help`, the client's calls from the comments i
 - The adapters' tables, the segment and wire formats, the ledger's remedies and the rules of the simulation and the fault checker moved nearly as they were, since they are specifications. They still use the code's names, which the glossary translates.
 - Single runs of earlier engines are in [earlier measurements](earlier-measurements.md), and the README's table is in [the known issues of 0.5.0](bugs/known-issues-of-0.5.0.md).
 - The changelog of 0.5.0 was rewritten for users. The older releases' pages were only split.
+- Known issues have one paragraph each, because neighbouring rows of a table conflict when two branches each delete one.
 
-Known issues have one paragraph each, because neighbouring rows of a table conflict when two branches each delete one.
+## What was run
+
+The tutorial's credentials, configuration file, `status`, agent and `why` were run against 0.5.0, with three peers on loopback addresses and a real Flink cluster. The packages, systemd, the firewall and Flink's own start scripts were not. The incident chapter's example is real output of a virtual job, and its commands for `incidents`, `export`, `analyze --html` and `accept` were run. That showed that `why` has four kinds of advice about a restart, where the first draft explained two.
