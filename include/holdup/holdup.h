@@ -121,14 +121,15 @@ HOLDUP_API void holdup_lost(holdup_worker* worker, uint64_t events);
 HOLDUP_API void holdup_end(holdup_worker* worker);
 /* Frees the handle without an end, so the worker is missing from its open slice on, as if it had died. */
 HOLDUP_API void holdup_abandon(holdup_worker* worker);
-/* The same for a worker that was stopped on purpose before it had finished. It is marked as after SIGTERM. */
+/* The same for a worker that was stopped on purpose before it had finished. It is missing, but that is no fault. */
 HOLDUP_API void holdup_terminate(holdup_worker* worker);
 /* For a worker that may have been stopped by a failure that is still unwinding. It ends, but goes missing if the
- * process exits with a status other than 0 within 5 s, even if the job has been closed. This takes a lock. */
+ * process exits with a failure while the job is open, or within 5 s of its close. Such an exit after the close
+ * allocates memory, so it must not be made by a signal's handler. */
 HOLDUP_API void holdup_end_in_doubt(holdup_job* job, holdup_worker* worker);
 /* Has such workers go missing now, for a failure that is no exit. Returns whether there were any. */
 HOLDUP_API int holdup_withdraw_ends(holdup_job* job);
-/* The same for every job that this process has closed. Waits up to `flush_ms` to tell the cluster, if there are any. */
+/* The same for the jobs that this process has closed in the last 5 s. Waits up to `flush_ms` to tell the cluster. */
 HOLDUP_API void holdup_withdraw_closed_ends(uint32_t flush_ms);
 
 /* For the coordinator, such as a driver or a scheduler, of a job with `workers` 0. Any process could join such a job,

@@ -52,7 +52,8 @@ class BareRollCall {
       WindowId& from = result_.spec.missed_from;
       from = std::min(from == 0 ? fenced_.window : from, statement.unacknowledged_from);
     }
-    if (statement.kind == Statement::Kind::stop && statement.stopped_at < end_) stopped_.insert(statement.source);
+    if (statement.kind == Statement::Kind::stop && statement.stopped_at < end_)
+      stopped_[statement.source] = statement.failed ? LifeState::failed : LifeState::terminated;
     if (statement.kind == Statement::Kind::goodbye) {
       WindowId& deadline = table().departed[statement.source];
       deadline = std::max(deadline, statement.deadline);
@@ -123,7 +124,7 @@ class BareRollCall {
     }
     for (auto& [worker, life] : run.lives) {
       if (life.state != LifeState::running || run.sources.contains(life.source)) continue;
-      life.state = stopped_.contains(life.source) ? LifeState::terminated : LifeState::expired;
+      life.state = stopped_.contains(life.source) ? stopped_.at(life.source) : LifeState::expired;
       if (life.until == 0) life.until = start_;
     }
     for (const auto& [first, vouched] : run.vouches) {
@@ -177,7 +178,8 @@ class BareRollCall {
   const FencedWindow& fenced_;
   const Nanos start_, end_;
   Attendance result_;
-  std::set<SourceId> known_, heard_, stopped_;
+  std::set<SourceId> known_, heard_;
+  std::map<SourceId, LifeState> stopped_;
   std::set<WorkerId> listed_, expired_, missed_;
   std::size_t replaced_workers_ = 0;
 };

@@ -30,7 +30,6 @@ constexpr Nanos kPutAgainAfter = 10 * kMillisecond;
 constexpr Nanos kHelloPutTimeout = 3 * kSecond;
 // With these, a job's table has room in the ledger beside a manifest.
 constexpr std::size_t kMaxSources = 2 * kMaxWorkers, kMaxLaunches = 16;
-constexpr Nanos kFileStopAgainAfter = 250 * kMillisecond;
 // Each opening fails the planner's commit (opening.cpp), so openings make way when the spans are this near their end.
 constexpr Nanos kLeastPlannedAhead = 500 * kMillisecond;
 constexpr const char* kHoldersInDoubt = "the holders of the job's first windows are slow to answer";
@@ -65,7 +64,6 @@ bool is_full(const cluster::Job* job, const wire::Statement& statement) {
 
 Registrar::Registrar(cluster::Context& context) : context_(context) {
   context.router.on<wire::Hello>([this](wire::Hello request) { return hello(std::move(request)); });
-  context.router.on<wire::Will>([this](wire::Will will) { return execute(std::move(will)); });
 }
 
 wire::Task<wire::Hello::Reply> Registrar::hello(wire::Hello request) {
@@ -83,35 +81,17 @@ wire::Task<wire::Hello::Reply> Registrar::hello(wire::Hello request) {
   } catch (const Error& error) {
     co_return wire::Hello::Reply{.status = HelloStatus::refused, .reason = error.what()};
   }
+  if (filing.statement.kind == wire::Statement::Kind::stop) {
+    if (!context_.mirror.fresh()) co_return defer("the cluster is not ready");
+    if (!is_running(context_.ledger().job(filing.job))) co_return wire::Hello::Reply{.status = HelloStatus::filed};
+    co_return co_await file(filing);
+  }
   if (is_full(context_.ledger().job(filing.job), filing.statement)) {
     co_return wire::Hello::Reply{.reason = cluster::too_many_workers(), .over_limit = true};
   }
   std::string reason = co_await open(filing);
   if (!reason.empty()) co_return defer(std::move(reason));
   co_return co_await file(filing);
-}
-
-wire::Task<wire::Will::Reply> Registrar::execute(wire::Will will) {
-  const auto time = context_.roll.time();
-  const std::optional<wire::Statement> told = time ? will.stop(time->now + time->uncertainty) : std::nullopt;
-  if (!told) co_return {};
-  Filing filing{.job = will.job, .statement = *told};
-  wire::Statement& stop = filing.statement;
-  const WindowId last = window_at(stop.stopped_at);
-  const Nanos give_up_at = context_.loop.now() + wire::kHelloWindows * kWindowLength;
-  for (stop.window = last - wire::kStopReachesBack; stop.window <= last && context_.loop.now() < give_up_at;) {
-    const cluster::Job* job = context_.ledger().job(filing.job);
-    if (job == nullptr || job->record->is_closed()) break;
-    filing.envelope = segment::enclose(stop.window, pack(stop));
-    cluster::open_envelope(filing.envelope.view());  // which throws if the will is malformed
-    const wire::Hello::Reply reply = co_await file(filing);
-    if (reply.status == HelloStatus::filed) {
-      stop.window = reply.window + 1;
-    } else {
-      co_await wire::sleep(context_.loop, kFileStopAgainAfter);
-    }
-  }
-  co_return {};
 }
 
 std::string Registrar::obstacle(const Filing& filing) const {

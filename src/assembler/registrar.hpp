@@ -1,14 +1,14 @@
 // Files sources' hellos. It opens the job if need be (opening.hpp), and then puts the hello to the holders of the first
 // window that two of them still take, just as a source puts a segment. So the fence orders a hello with everything else
-// in its window, and the ledger is written only when a job opens. It files the stop of a source whose will tells of one
-// (wire/will.hpp) in the same way, but opens no job for that.
+// in its window, and the ledger is written only when a job opens. It files a launcher's stop in the same way, but
+// opens no job for that.
 #pragma once
 
 #include <map>
 #include <vector>
 
 #include "cluster/context.hpp"
-#include "wire/will.hpp"
+#include "wire/source_protocol.hpp"
 
 namespace holdup::assembler {
 
@@ -30,7 +30,6 @@ class Registrar {
   };
 
   wire::Task<wire::Hello::Reply> hello(wire::Hello request);
-  wire::Task<wire::Will::Reply> execute(wire::Will will);
   // Why the cluster cannot take the source now; empty if it can.
   std::string obstacle(const Filing& filing) const;
   // Returns why the job is not open for the hello, or nothing.

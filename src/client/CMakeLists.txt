@@ -9,8 +9,8 @@ target_sources(holdup_in_library INTERFACE shared/no_static_destructors.cpp)
 target_link_libraries(holdup_in_library INTERFACE holdup_client)
 target_link_options(holdup_in_library INTERFACE LINKER:--wrap=__cxa_atexit)
 
-# libholdup.so, which jobs load. It exports the C interface, `raise` and `kill`, and stays loaded for its threads.
-add_library(holdup_shared SHARED api.cpp shared/own_signals.cpp)
+# libholdup.so, which jobs load. It exports the C interface, and stays loaded for its threads.
+add_library(holdup_shared SHARED api.cpp)
 set_source_files_properties(api.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)  # the static library has it too
 set_target_properties(holdup_shared PROPERTIES OUTPUT_NAME holdup VERSION ${PROJECT_VERSION} SOVERSION 0
                                                LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)

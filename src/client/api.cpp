@@ -5,6 +5,7 @@
 
 #include "base/error.hpp"
 #include "client/process/blocked_signals.hpp"
+#include "client/process/closed_jobs.hpp"
 #include "client/process/job.hpp"
 #include "client/process/process_hooks.hpp"
 #include "client/vitals/remote_address.hpp"
@@ -194,30 +195,23 @@ void holdup_terminate(holdup_worker* worker) {
 }
 
 void holdup_end_in_doubt(holdup_job* job, holdup_worker* worker) {
-  with_job(job, [&](Job& open) {
-    if (worker != nullptr) open.roster().doubts().raise(*from(worker));
-    return true;
-  });
+  if (job != nullptr && worker != nullptr) from(job)->roster().doubt(*from(worker));
   holdup_end(worker);
 }
 
 int holdup_withdraw_ends(holdup_job* job) {
-  return with_job(job,
-                  [](Job& open) { return open.roster().doubts().revise(holdup::wire::LifeState::failed) ? 1 : 0; });
+  return with_job(job, [](Job& open) { return open.roster().withdraw_ends() ? 1 : 0; });
 }
 
 void holdup_withdraw_closed_ends(uint32_t flush_ms) {
   guarded([&] {
-    Job::withdraw_closed_ends(std::chrono::milliseconds(flush_ms));
+    holdup::client::withdraw_closed_ends(Job::Clock::now() + std::chrono::milliseconds(flush_ms));
     return true;
   });
 }
 
 int holdup_vouch(holdup_job* job, uint32_t first, uint32_t count) {
-  return as_coordinator(job, [&](Coordination& coordination) {
-    coordination.vouch(first, count);
-    from(job)->tripwire().note_vouch();
-  });
+  return as_coordinator(job, [&](Coordination& coordination) { coordination.vouch(first, count); });
 }
 
 int holdup_dismiss(holdup_job* job, uint32_t worker, int reason) {
@@ -225,8 +219,7 @@ int holdup_dismiss(holdup_job* job, uint32_t worker, int reason) {
     if (reason != HOLDUP_STOPPED && reason != HOLDUP_LOST) {
       throw holdup::Error("the reason must be HOLDUP_STOPPED or HOLDUP_LOST");
     }
-    const bool stood = coordination.dismiss(worker, reason == HOLDUP_LOST ? Dismissal::lost : Dismissal::stopped);
-    if (stood && reason == HOLDUP_LOST) from(job)->tripwire().note_loss();
+    coordination.dismiss(worker, reason == HOLDUP_LOST ? Dismissal::lost : Dismissal::stopped);
   });
 }
 
@@ -353,13 +346,9 @@ void holdup_stack_at(holdup_job* job, uint32_t worker, int64_t t, const char* co
 void holdup_end_at(holdup_worker* worker, int64_t t) {
   if (worker == nullptr) return;
   // A destructor that exit runs must not hide that the process is failing.
-  const auto leave = [](void* given, Nanos time) {
-    auto* const leaving = static_cast<holdup_worker*>(given);
-    if (holdup::client::state_after(holdup::client::exit_under_way()) != holdup::wire::LifeState::ended)
-      return holdup_abandon(leaving);
-    from(leaving)->leave(Worker::Life::ended, time);
-  };
-  if (!holdup::client::put_off_for_exit_status({leave, worker, t})) leave(worker, t);
+  if (holdup::client::state_after(holdup::client::exit_under_way()) != holdup::wire::LifeState::ended)
+    return holdup_abandon(worker);
+  from(worker)->leave(Worker::Life::ended, t);
 }
 
 void holdup_relay_send_at(holdup_relay* relay, int64_t t, uint32_t sender, uint32_t to, uint32_t ch, uint64_t seq) {

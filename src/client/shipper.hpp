@@ -21,7 +21,6 @@ class Shipper {
     Courier::Options courier;  // a budget of 0 follows the number of open workers
     Nanos paced_from = 0;
     std::function<void(const segment::Header&)> on_acknowledged;  // if there is one, it does the counting
-    std::function<void(Courier&)> after_round;                    // may be empty
   };
   struct Finish {
     Nanos asked_at = 0;                              // by the roster's clock
@@ -39,8 +38,17 @@ class Shipper {
   void expect_arrival();
   // Whether the cluster knows of this handle, and so can tell that its events are missing.
   bool was_heard() const { return courier_.stream() != 0; }
+  const Sources& sources() const { return courier_.sources(); }
+  // Those that still stand.
+  std::vector<wire::Life> ends_in_doubt() const;
 
  private:
+  // A worker's latest life, once it is over.
+  struct Over {
+    segment::Key key;
+    Nanos doubted_at = 0;  // by the roster's clock; 0 unless it ended in doubt
+  };
+
   Courier::Options courier_options();
   void begin_round();
   void admit();
@@ -71,6 +79,7 @@ class Shipper {
   std::vector<Blob> outbox_;
   std::list<RingReader> timelines_;
   Lives lives_;
+  std::map<WorkerId, Over> over_;
   std::vector<Relay*> relays_;
   std::optional<Sampler> sampler_;  // unless the job is paced
   PacedFront paced_front_;

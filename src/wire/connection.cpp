@@ -43,7 +43,7 @@ void Connection::close(const std::string& reason) {
 
 // Delivers at most one frame, so that connections take turns.
 void Connection::advance() {
-  if (closed_ || !reading_) return;
+  if (closed_) return;
   try {
     if (!header_) {
       if (staged_ < sizeof(FrameHeader)) return read(stage_.data() + staged_, stage_.size() - staged_, staged_);

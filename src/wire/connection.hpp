@@ -37,8 +37,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void withdraw(std::uint64_t id);
   // Until this is called, only the greeting or its answer leaves.
   void set_greeted();
-  // In `on_frame`: no more frames follow, so the socket is left to the caller to read.
-  void stop_reading() { reading_ = false; }
 
   bool greeted() const { return greeted_; }
   Tcp::socket& socket() { return socket_; }
@@ -75,7 +73,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   Tcp::socket socket_;
   std::optional<TlsStream> tls_;
-  bool opened_ = false, greeted_ = false, closed_ = false, reading_ = true;
+  bool opened_ = false, greeted_ = false, closed_ = false;
 
   // A small frame takes one read, into here. The rest of a large one goes straight to its own buffer.
   std::array<char, 4 * kKiB> stage_{};

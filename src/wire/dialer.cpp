@@ -71,12 +71,6 @@ class Dialer::Line final : public Connection {
     close(error.what());
   }
 
-  Descriptor give_up_socket() {
-    Descriptor bare(socket().release());
-    close("");
-    return bare;
-  }
-
  private:
   struct Call {
     Network::Respond respond;
@@ -201,7 +195,7 @@ class Dialer::Line final : public Connection {
     if (dialer_.on_distrust && (distrust_ || (turned_away && !dialer_.greeted_))) dialer_.on_distrust(why);
     if (!turned_away && !refused_) {
       dialer_.rebuffs_.erase(address_);
-    } else if (use_ != Use::will) {  // a peer with no room for a will still serves the connections that it has
+    } else {
       dialer_.note_rebuff(address_, why, alias_since_ ? kLongestPauseWhenMisled : kLongestPause);
     }
     dialer_.lines_.erase({address_, use_});
@@ -233,22 +227,12 @@ void Dialer::call(const Address& to, Frame request, Nanos timeout, Network::Resp
     return fail(to, std::move(respond), rebuff->second.reason);
   }
   const bool for_ledger = request.type > kLastSourceType && request.type <= kLastLedgerType;
-  const Use use = request.type == kWillType ? Use::will : for_ledger ? Use::ledger : Use::general;
+  const Use use = for_ledger ? Use::ledger : Use::general;
   const auto [entry, is_new] = lines_.try_emplace({to, use});
   if (is_new) entry->second = std::make_shared<Line>(*this, to, use);
   const std::shared_ptr<Line> line = entry->second;
   line->call(std::move(request), timeout, std::move(respond));
   if (is_new) line->dial();
-}
-
-void Dialer::leave_will(const Address& with, Frame will, Nanos timeout, std::function<void(Descriptor)> done) {
-  call(with, std::move(will), timeout, [this, with, done = std::move(done)](const Frame& reply) {
-    const auto line = lines_.find({with, Use::will});
-    if (line == lines_.end()) return done(Descriptor());
-    if (reply.type == kWillType) return done(line->second->give_up_socket());
-    line->second->close(reply.head);
-    done(Descriptor());
-  });
 }
 
 void Dialer::fail(const Address& to, Network::Respond respond, const std::string& reason) {

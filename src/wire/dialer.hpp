@@ -2,7 +2,6 @@
 
 #include <map>
 
-#include "base/descriptor.hpp"
 #include "wire/event_loop.hpp"
 #include "wire/tls_stream.hpp"
 
@@ -17,15 +16,13 @@ class Dialer {
 
   // As Network::call, for a request that is within the limits.
   void call(const Address& to, Frame request, Nanos timeout, Network::Respond respond);
-  // As in Runtime.
-  void leave_will(const Address& with, Frame will, Nanos timeout, std::function<void(Descriptor)> done);
 
   std::function<void(const std::string&)> on_distrust;  // as in Runtime
 
  private:
   class Line;
-  // The ledger has connections of its own, so that it never waits behind segments or answers. So has a will.
-  enum class Use { general, ledger, will };
+  // The ledger has connections of its own, so that it never waits behind segments or answers.
+  enum class Use { general, ledger };
   // A peer that has turned this caller away. Each try costs it a handshake, so the tries grow rarer.
   struct Rebuff {
     std::string reason;

@@ -11,10 +11,6 @@
 // first request, id 0, is the greeting: its head is the caller's token, and its blobs are the address that it dialled
 // and its protocol. The answer's head is the peer's own address, and its blob the peer's protocol. Nothing else is sent
 // until the greeting is answered.
-//
-// A will (will.hpp) is the last frame of its connection. It is answered at once, and bare bytes follow, outside TLS.
-// When the connection ends or falls silent, the will is handled like any request, with the last of those bytes as a
-// further blob.
 #pragma once
 
 #include <array>

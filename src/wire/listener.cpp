@@ -13,8 +13,7 @@ constexpr std::size_t kSessionBytes = 3 * kMaxFrameBytes;  // of the pools, and 
 constexpr std::size_t kSmallRequestBytes = 16 * kKiB;
 constexpr std::size_t kReservedPart = 16;  // one in this many of a pool's bytes is for small requests
 constexpr std::size_t kRequestOverheadBytes = 2 * kKiB;
-constexpr std::size_t kMaxGreetingBytes = kKiB, kMaxWillBytes = kKiB + 2 * kMaxNameBytes;
-constexpr int kTailReadBytes = 4 * kKiB;  // fewer do not wake the peer, unless the connection ends
+constexpr std::size_t kMaxGreetingBytes = kKiB;
 constexpr std::size_t kMaxSourceHeadBytes = 64 * kKiB;
 constexpr std::size_t kMaxSourceReplyBytes = 4 * kMiB;
 
@@ -22,9 +21,6 @@ constexpr std::size_t kMaxStrangers = 8;
 constexpr std::size_t kMaxSessions = 20000;
 constexpr std::size_t kIdleSessionBytes = 24 * kKiB;  // with TLS, and its socket in the kernel
 constexpr int kMaxStalledSweeps = 10;  // counted rather than timed, so that a pause of this process drops nobody
-constexpr int kMaxSilentTailSweeps = 2;
-// In tenths of the most sessions. Wills only tell a stop from a crash, so they give way to sources.
-constexpr std::size_t kWillsComeUpTo = 7, kWillsStayUpTo = 8, kSourcesComeUpTo = 9;
 constexpr Nanos kAcceptRetry = 100 * kMillisecond;
 constexpr const char* kOtherRelease =
     "it is of another release of holdup: give each job the cluster's own library or jar and restart it, and upgrade "
@@ -57,15 +53,7 @@ class Listener::Session final : public Connection {
     open();
   }
 
-  bool holds_will() const { return will_.type == kWillType; }
-  // The will is then read as it stands, and its source leaves another.
-  void end_tail() {
-    std::error_code gone;
-    socket().shutdown(Tcp::socket::shutdown_receive, gone);
-  }
-
   void sweep() {
-    if (holds_will()) return sweep_tail();
     if (greeted() && !mid_read() && !mid_write()) stalled_sweeps_ = 0;
     if (++stalled_sweeps_ > kMaxStalledSweeps) drop();
   }
@@ -85,9 +73,6 @@ class Listener::Session final : public Connection {
       if (header.body_bytes() > kMaxGreetingBytes) throw Error("the greeting is too long");
       return true;
     }
-    if (header.type == kWillType && header.body_bytes() > kMaxWillBytes) throw Error("the will is too long");
-    if (header.type == kWillType && listener_.is_fuller_than(kWillsComeUpTo))
-      return refuse(header.id, "the peer keeps its connections for events");
     const bool from_source = role_ == Role::source || header.type <= kLastSourceType;
     // Without credentials, a source shows itself only by what it asks.
     if (!std::exchange(has_asked_, true) && from_source && role_ != Role::source) require_place_for_source();
@@ -116,46 +101,12 @@ class Listener::Session final : public Connection {
 
   void on_frame(std::uint64_t id, Frame frame) override {
     if (!greeted()) return greet(frame);
-    if (frame.type == kWillType) return keep_will(id, std::move(frame));
     // The charge lasts until the handler is done, even if the caller has gone.
     listener_.handler_(role_, std::move(frame),
                        [id, self = self(), charge = std::exchange(arriving_, {})](Frame reply) {
                          self->release(charge);
                          self->answer(id, std::move(reply));
                        });
-  }
-
-  void keep_will(std::uint64_t id, Frame will) {
-    release(std::exchange(arriving_, {}));
-    stop_reading();
-    will_ = std::move(will);
-    send(id, {kWillType, "", {}});
-    std::error_code gone;
-    socket().set_option(Tcp::socket::receive_low_watermark(kTailReadBytes), gone);
-    read_tail();
-  }
-
-  // A process may be slow to close its sockets as it dies, and a child of it may have kept this one.
-  void sweep_tail() {
-    std::error_code gone;
-    const std::size_t unread = socket().available(gone);
-    if (std::exchange(unread_, unread) != unread) stalled_sweeps_ = 0;
-    if (++stalled_sweeps_ > kMaxSilentTailSweeps) end_tail();
-  }
-
-  void read_tail() {
-    const std::size_t kept = tail_.size();
-    tail_.resize(kept + kTailReadBytes);
-    socket().async_read_some(asio::buffer(tail_) + kept,
-                             [this, kept, self = self()](std::error_code error, std::size_t got) {
-                               tail_.resize(kept + got);
-                               on_progress();
-                               tail_.erase(0, tail_.size() - std::min(tail_.size(), kTailBytes));
-                               if (!error) return read_tail();
-                               close("");
-                               will_.blobs.emplace_back(std::move(tail_));
-                               listener_.handler_(role_, std::move(will_), [](const Frame& /*reply*/) {});
-                             });
   }
 
   void greet(const Frame& greeting) {
@@ -179,7 +130,7 @@ class Listener::Session final : public Connection {
 
   // Sources cannot take the last places, which are for peers and for saying this.
   void require_place_for_source() const {
-    if (listener_.is_fuller_than(kSourcesComeUpTo)) throw Error("the peer has too many connections");
+    if (listener_.sessions_.size() > listener_.max_sessions_ / 10 * 9) throw Error("the peer has too many connections");
   }
 
   void answer(std::uint64_t id, Frame reply) {
@@ -242,9 +193,6 @@ class Listener::Session final : public Connection {
   Charge arriving_;
   std::size_t charged_bytes_ = 0;
   int stalled_sweeps_ = 0;
-  Frame will_;
-  std::string tail_;
-  std::size_t unread_ = 0;  // of it, at the last sweep
 };
 
 Listener::Listener(EventLoop& loop, Address self, const Endpoint& local, std::optional<Credentials> credentials,
@@ -297,19 +245,8 @@ void Listener::note_stranger(const std::string& host, const std::string& reason)
   strangers.push_back({host, reason, loop_.now()});
 }
 
-bool Listener::is_fuller_than(std::size_t tenths, std::size_t leaving) const {
-  return sessions_.size() > max_sessions_ / 10 * tenths + leaving;
-}
-
 void Listener::sweep() {
-  std::size_t leaving = 0;
-  for (const auto& session : std::vector(sessions_.begin(), sessions_.end())) {
-    if (session->holds_will() && is_fuller_than(kWillsStayUpTo, leaving)) {
-      session->end_tail();
-      ++leaving;
-    }
-    session->sweep();
-  }
+  for (const auto& session : std::vector(sessions_.begin(), sessions_.end())) session->sweep();
   loop_.after(kSecond, [this] { sweep(); });
 }
 

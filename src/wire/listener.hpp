@@ -28,7 +28,6 @@ class Listener {
   class Session;
 
   void accept();
-  bool is_fuller_than(std::size_t tenths, std::size_t leaving = 0) const;
   void sweep();
   void note_bad_credential(const std::string& host, const std::string& reason);
   void note_stranger(const std::string& host, const std::string& reason);

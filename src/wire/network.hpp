@@ -19,12 +19,9 @@ enum class Role : std::uint8_t { source, peer };
 inline constexpr std::uint8_t kFailureType = 0;  // a reply whose head says, in words, why there is no real one
 // Requests up to this type may go to any peer, by any name that leads to it. The others count on whom they reach.
 inline constexpr std::uint8_t kLastTypeForAnyPeer = 2;
-// This request is handled only when its connection ends, with so many of the last bytes that came after it (frame.hpp).
-inline constexpr std::uint8_t kWillType = 4;
-inline constexpr std::size_t kTailBytes = 128;
 inline constexpr std::uint8_t kLastSourceType = 31, kLastLedgerType = 63;
 
-constexpr bool is_for_any_peer(std::uint8_t type) { return type <= kLastTypeForAnyPeer || type == kWillType; }
+constexpr bool is_for_any_peer(std::uint8_t type) { return type <= kLastTypeForAnyPeer; }
 
 struct Frame {
   std::uint8_t type = kFailureType;

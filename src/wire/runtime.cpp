@@ -64,10 +64,6 @@ Runtime::Refusals Runtime::refusals() const { return impl_->listener ? impl_->li
 
 void Runtime::on_distrust(std::function<void(const std::string&)> tell) { impl_->dialer.on_distrust = std::move(tell); }
 
-void Runtime::leave_will(const Address& with, Frame will, Nanos timeout, std::function<void(Descriptor)> done) {
-  impl_->dialer.leave_will(with, std::move(will), timeout, std::move(done));
-}
-
 void Runtime::run(const std::function<void()>& after_stepping_aside) { impl_->loop.run(after_stepping_aside); }
 void Runtime::stop() { impl_->loop.stop(); }
 void Runtime::step_aside() { impl_->loop.step_aside(); }

@@ -4,7 +4,6 @@
 #include <optional>
 #include <vector>
 
-#include "base/descriptor.hpp"
 #include "base/memory_budget.hpp"
 #include "wire/credentials.hpp"
 #include "wire/loop.hpp"
@@ -42,9 +41,6 @@ class Runtime {
   // On the loop's thread, or before `run`. `tell` is called each time that a peer and this caller disagree on
   // credentials.
   void on_distrust(std::function<void(const std::string& reason)> tell);
-  // On the loop's thread, one at a time to each peer. Sends a will (frame.hpp), and later calls `done` with the socket
-  // of its connection, or with none if the peer has not taken it.
-  void leave_will(const Address& with, Frame will, Nanos timeout, std::function<void(Descriptor)> done);
   // Runs the loop on this thread until `stop`, and then waits for the work that lanes have begun.
   void run(const std::function<void()>& after_stepping_aside = {});
   // From any thread.

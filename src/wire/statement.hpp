@@ -8,10 +8,10 @@
 //   watermark  Closes one window: it names every segment that the source cut in it, delivered or not. A source owes one
 //              for every window from its hello to its goodbye, even an idle one, and never records behind it.
 //   goodbye    The last watermark. Its window need not have closed, and no life in it is running.
-//   stop       SIGTERM has killed the source's process, as a peer says for it (will.hpp). It closes no window, so all
-//   the
-//              source's workers are listed, as terminated. The source leaves in the window of `stopped_at`. Its lives
-//              only name the workers that were opened last, and `coordinated` says that it had vouched for others.
+//   stop       The source's process had exited by `stopped_at`, as its launcher says for it. It closes no window, so
+//   all
+//              the source's workers are listed, and the source leaves in the window of that time. The lives that ran
+//              have failed if it says `failed`, and otherwise they and those that had failed are terminated.
 //
 // A watermark is sent only when every segment of its own and earlier windows is settled: acknowledged, refused or
 // dropped. So once a window's watermarks are in, nothing more is on its way. Losing a statement is always safe, as it
@@ -62,9 +62,6 @@ enum class LifeState : std::uint8_t {
   failed,      // it was abandoned, its process exited with a failure, or its end was taken back
   terminated,  // as failed, but its process was told to stop
 };
-
-// A process may unwind for so long before it exits, so how it exits may revise the lives that stopped meanwhile.
-inline constexpr Nanos kExitTakes = 5 * kSecond;
 
 // Of all the lives that any source states for a worker, the one with the greatest `until` is its latest.
 //
@@ -147,8 +144,9 @@ struct Statement {
   WindowId resumes_with = 0;
   std::optional<Untracked> untracked;  // the vouches that are not among `vouches`, though they should be
   Whereabouts whereabouts;
-  Deaths deaths;  // empty in a hello. Their times may be after the window
-  Nanos stopped_at = 0;
+  Deaths deaths;         // empty in a hello. Their times may be after the window
+  Nanos stopped_at = 0;  // only in a stop, as is the next
+  bool failed = false;
 
   // Whether, filed under that window, it names all that the source recorded there.
   bool closes(WindowId filed) const { return kind == Kind::goodbye || (kind == Kind::watermark && window == filed); }
@@ -156,7 +154,7 @@ struct Statement {
   bool operator==(const Statement&) const = default;
   MSGPACK_DEFINE(kind, source, launch, began, process, window, unacknowledged_from, deadline, lives, segments,
                  provisional, first_window, coordinated, vouches, version, resumes_with, untracked, whereabouts, deaths,
-                 stopped_at)
+                 stopped_at, failed)
 };
 
 }  // namespace holdup::wire

@@ -54,14 +54,13 @@ class Attend : public testing::Test {
   void file(int window, const wire::Statement& statement) {
     tampers[window] = [statement](FencedWindow& fenced) { fenced.statements.push_back(statement); };
   }
-  // As the peer with its will files it, from the window before on.
-  void stop(wire::SourceId id, int slice, const std::vector<wire::Life>& opened = {}, bool had_vouched = false) {
+  // As its launcher has it filed, from the window before on.
+  void stop(wire::SourceId id, int slice, bool failed = false) {
     const wire::Statement statement{.kind = wire::Statement::Kind::stop,
                                     .source = id,
                                     .launch = sources.at(id - 1).launch,
-                                    .lives = opened,
-                                    .coordinated = had_vouched,
-                                    .stopped_at = window_start(kFirstWindow) + slice * kSliceLength};
+                                    .stopped_at = window_start(kFirstWindow) + slice * kSliceLength,
+                                    .failed = failed};
     file(slice / kSlicesPerWindow - 1, statement);
     file(slice / kSlicesPerWindow, statement);
   }

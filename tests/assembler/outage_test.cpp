@@ -1,5 +1,6 @@
 // What the table makes of an outage, and of statements that a cut has held up.
-#include "analysis/open_bugs.hpp"
+#include <gmock/gmock.h>
+
 #include "assembler/scripted_source.hpp"
 
 namespace holdup::assembler {
@@ -59,14 +60,18 @@ TEST(Outage, AHelloThatComesAfterItsSourcesStopRevivesNothing) {
     FencedWindow fenced = empty_window(window);
     stays.deliver(fenced, Arrival::all, window);
     stopped.deliver(fenced, Arrival::all, window);
-    if (window == 3) fenced.statements.push_back({.kind = Kind::stop, .source = 2, .stopped_at = time_at(35)});
+    if (window == 3)
+      fenced.statements.push_back({.kind = Kind::stop,
+                                   .source = 2,
+                                   .deadline = fenced.window + wire::kHelloWindows,
+                                   .stopped_at = time_at(35)});
     if (window == 11) {
       EXPECT_THAT(last.spec.silent, testing::IsEmpty());
       fenced.statements.push_back(stopped.state(Kind::hello, 0, 1, 0));
     }
     last = take_attendance(last.table, fenced);
   }
-  EXPECT_OPEN_BUG(1193, last.spec.silent, testing::IsEmpty());
+  EXPECT_THAT(last.spec.silent, testing::IsEmpty());
 }
 
 }  // namespace

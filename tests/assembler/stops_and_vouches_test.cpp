@@ -30,30 +30,29 @@ TEST_F(Attend, ItWasToldToStopEvenIfItsSuccessorBeginsInThatWindow) {
 }
 
 TEST_F(Attend, AStopListsAllItsSourcesWorkersOnceAndThenThoseThatHadNotEnded) {
-  const std::vector<ScriptedLife> lives{{0}, {1, 0, 82}, {2, 0, 5, LifeState::failed}, {3, 0, 65, LifeState::failed}};
-  stop(add({"a", 5}, lives, kForEver, 85), 85, {{4}});
+  stop(add({"a", 3}, {{0}, {1, 0, 72}, {2, 0, 65, LifeState::failed}}, kForEver, 85), 85);
   EXPECT_THAT(at(7).spec.terminated, IsEmpty());
-  EXPECT_THAT(at(8).spec.silent, ElementsAre(0, 1, 2, 3, 4));
-  EXPECT_THAT(at(8).spec.terminated, ElementsAre(0, 1, 3, 4));
+  EXPECT_THAT(at(8).spec.silent, ElementsAre(0, 1, 2));
+  EXPECT_THAT(at(8).spec.terminated, ElementsAre(0, 1, 2));
   EXPECT_FALSE(at(8).table.has_sources());
-  EXPECT_THAT(at(9).spec.silent, ElementsAre(0, 2, 3, 4));
-  EXPECT_THAT(at(9).spec.terminated, ElementsAre(0, 3, 4));
+  EXPECT_THAT(at(9).spec.silent, ElementsAre(0, 2));
+  EXPECT_THAT(at(9).spec.terminated, ElementsAre(0, 2));
 }
 
-TEST_F(Attend, AStopTerminatesAWorkerThatWasReopenedInTheSliceOfItsStatedEnd) {
-  stop(add({"a", 1}, {{0, 12, 12}, {0, 12}}, kForEver, 13), 13);
-  tampers[1] = [stops = tampers[1]](FencedWindow& fenced) {  // the hello was made between the two lives
-    fenced.statements.front().lives = {{0, LifeState::ended, time_at(12), time_at(12) + kMillisecond}};
-    stops(fenced);
-  };
-  EXPECT_THAT(at(2).spec.terminated, ElementsAre(0));
+TEST_F(Attend, AStopThatTellsOfAFailureEndsTheWaitAndExcusesNothing) {
+  stop(add(kPair, {{0}, {1, 0, 72}}, kForEver, 85), 85, true);
+  EXPECT_THAT(at(8).spec.silent, ElementsAre(0, 1));
+  EXPECT_THAT(at(8).spec.terminated, IsEmpty());
+  EXPECT_FALSE(at(8).table.has_sources());
+  EXPECT_THAT(at(9).spec.silent, ElementsAre(0));
+  EXPECT_THAT(at(9).spec.terminated, IsEmpty());
 }
 
 TEST_F(Attend, AStopExplainsTheWindowWhoseWatermarkItTookWithIt) {
   add({}, {{0}});
-  stop(add({}, {{7}}, kForEver, 19), 20, {{8}});
-  EXPECT_THAT(at(1).spec.terminated, ElementsAre(7, 8));
-  EXPECT_THAT(at(2).spec.terminated, ElementsAre(7, 8));
+  stop(add({}, {{7}}, kForEver, 19), 20);
+  EXPECT_THAT(at(1).spec.terminated, ElementsAre(7));
+  EXPECT_THAT(at(2).spec.terminated, ElementsAre(7));
   EXPECT_TRUE(is_complete(3));
 }
 
@@ -64,17 +63,6 @@ TEST_F(Attend, AStopIsListedThoughASuccessorTakesOverAndExcusesNoFailureOfThat) 
   EXPECT_THAT(at(2).spec.silent, ElementsAre(0, 1));
   EXPECT_THAT(at(2).spec.terminated, ElementsAre(0));
   EXPECT_THAT(at(3).spec.silent, ElementsAre(1));
-}
-
-TEST_F(Attend, ACoordinatorsStopDismissesThoseThatItHadVouchedFor) {
-  add({}, {{7}});
-  stop(add({}, {{0}}, kForEver, 25), 25, {}, true);
-  tampers[1] = [](FencedWindow& fenced) {
-    fenced.statements.back().vouches = {{100, 10, window_start(fenced.window)}};
-  };
-  EXPECT_THAT(at(1).spec.silent, ElementsAre(100));
-  EXPECT_THAT(at(2).spec.terminated, ElementsAre(0, 100));
-  EXPECT_TRUE(is_complete(3));
 }
 
 TEST_F(Attend, AVouchIsOwedAgainIfItsBlocksEarlierUserIsStopped) {
@@ -134,17 +122,6 @@ TEST_F(Attend, NorIsItOwedIfItsProcessHadFinished) {
     };
   }
   EXPECT_OPEN_BUG(1112, at(9).spec.silent, IsEmpty());
-}
-
-TEST_F(Attend, AVouchThatAnothersStopReleasedStandsOnceItIsStatedAgain) {
-  add({}, {{0}});
-  lose(add({}, {{20}}), 6, 20);
-  stop(add({}, {{1}}, kForEver, 25), 25, {}, true);
-  for (const int window : {0, 1, 4, 5, 6, 7, 8}) {
-    tampers[window] = [](FencedWindow& fenced) { fenced.statements.front().vouches = {{20, 10, time_at(0)}}; };
-  }
-  EXPECT_THAT(at(8).spec.silent, ElementsAre(20));
-  EXPECT_THAT(at(8).spec.terminated, IsEmpty());
 }
 
 TEST_F(Attend, AProcessThatWasToldToStopSaysSo) {

@@ -8,7 +8,6 @@
 #include "segment/envelope.hpp"
 #include "wire/rpc.hpp"
 #include "wire/source_protocol.hpp"
-#include "wire/will.hpp"
 
 namespace holdup::client::test {
 
@@ -28,7 +27,6 @@ struct FakeCluster {
         return respond(wire::to_frame(type, locate(wire::from_frame<wire::Locate>(request))));
       if (type == wire::Put::kType)
         return respond(wire::to_frame(type, put(peer, wire::from_frame<wire::Put>(request))));
-      if (type == wire::Will::kType) return execute(wire::from_frame<wire::Will>(request));
       const auto statement = unpack<wire::Statement>(segment::contents_of(request.blobs.at(0).view()));
       hellos.push_back(statement);
       if (statement.kind == wire::Statement::Kind::goodbye && goodbye_takes > 0) {
@@ -40,15 +38,6 @@ struct FakeCluster {
       const WindowId window = std::max({statement.window, window_of(open_from), first_window});
       respond(wire::to_frame(type, wire::Hello::Reply{hello_status, stream, window, "the job is past a limit"}));
     };
-  }
-
-  void execute(const wire::Will& will) {
-    ++wills;
-    if (const auto stop = will.is_sound() ? will.stop(time()) : std::nullopt) {
-      for (WindowId back = wire::kStopReachesBack; back >= 0; --back) {
-        stated.emplace_back(*stop).window = window_at(stop->stopped_at) - back;
-      }
-    }
   }
 
   wire::Locate::Reply locate(const wire::Locate& request) const {
@@ -155,7 +144,6 @@ struct FakeCluster {
   std::vector<wire::Network::Respond> unanswered;
   std::map<wire::Address, int> puts;  // of segments, and offers
   std::map<SegmentId, Stored> offered, envelopes;
-  int wills = 0;      // whose connections have ended
   int rewritten = 0;  // other bytes came under a known key
 };
 

@@ -192,8 +192,7 @@ TEST_F(Harmless, InAChildOfFork) {
 class Exiting : public LocalPeers {
  protected:
   void exit_with(int status) {
-    const pid_t child =
-        fork_when_alone();  // before the peers' threads, which it would inherit half-way through anything
+    const pid_t child = fork();  // before the peers' threads, which it would inherit half-way through anything
     if (child == 0) {
       options.size = sizeof options;
       holdup_job* const job = holdup_open(&options);

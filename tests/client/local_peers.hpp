@@ -6,8 +6,6 @@
 #include <list>
 
 #include "client/fake_cluster.hpp"
-#include "client/process/process_hooks.hpp"
-#include "client/vitals/kernel_file.hpp"
 #include "holdup/holdup.hpp"
 #include "wire/harness.hpp"
 
@@ -24,18 +22,6 @@ template <class Condition>
 bool eventually(Condition condition) {
   for (std::uint32_t waited = 0; waited < kPatientMs && !condition(); ++waited) pause(1);
   return condition();
-}
-
-inline bool has_watcher() {
-  return std::ranges::any_of(std::filesystem::directory_iterator("/proc/self/task"), [](const auto& task) {
-    return KernelFile(task.path() / "comm").read().starts_with(kWatcherName);
-  });
-}
-
-// An earlier test's close may have left a thread standing by, and ThreadSanitizer lets no child of threads start any.
-inline pid_t fork_when_alone() {
-  EXPECT_TRUE(eventually([] { return !has_watcher(); }));
-  return fork();
 }
 
 class LocalPeers : public testing::Test {

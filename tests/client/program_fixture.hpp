@@ -40,7 +40,7 @@ class Program : public LocalPeers {
 
   template <class Main>
   pid_t launch(Main main) {
-    const pid_t child = fork_when_alone();
+    const pid_t child = fork();
     if (child != 0) return child;
     alarm(3 * kPatientMs / 1000);
     main();

@@ -237,19 +237,23 @@ UNWINDINGS = {
 
 
 def test_what_unwinds_a_failing_python_process_is_no_clean_end(shared_cluster: Cluster) -> None:
-    def is_silent(case: tuple[str, str]) -> bool:
+    def has_failed(case: tuple[str, str]) -> bool:
         name = "-".join(case)
         command = [sys.executable, "-c", PRELUDE + UNWINDINGS[case[0]], name, case[1]]
         done = subprocess.run(command, env=environment(shared_cluster), capture_output=True, text=True, timeout=60)
         assert (done.returncode != 0) == (case[1] == "fails"), done.stderr
+        if done.returncode == -signal.SIGINT:
+            last = shared_cluster.wait_for_report(name, lambda each: each["missing"] or each["workers"][0].get("ended"))
+            return not all(each.get("terminated") for each in last["missing"])
         if done.returncode != 0:
             later = shared_cluster.wait_for_report(name, lambda report: report["window"] > int(done.stdout) + 1)
-            return bool(later["missing"])
+            return [each.get("terminated") for each in later["missing"]] == [None]
         return not shared_cluster.wait_for_report(name, lambda report: report["workers"][0].get("ended"))
 
     cases = list(itertools.product(UNWINDINGS, ["fails", "succeeds"]))
     with ThreadPoolExecutor(len(cases)) as pool:
-        assert list(pool.map(is_silent, cases)) == [ending == "fails" for _, ending in cases]
+        failed = dict(zip(cases, pool.map(has_failed, cases)))
+    assert failed == {(way, ending): ending == "fails" and "interrupt" not in way for way, ending in cases}
 
 
 @pytest.mark.parametrize("variable, value", [("HOLDUP_CREDENTIALS", "/absent"), ("HOLDUP_CLUSTER", "host:port")])
@@ -282,13 +286,7 @@ def test_an_end_that_is_taken_back_spares_a_successor(shared_cluster: Cluster, h
 
 
 STOPPINGS = {
-    "default": ("", signal.SIGTERM, -signal.SIGTERM, True),
-    "restored": (
-        "signal.signal(signal.SIGTERM, signal.signal(signal.SIGTERM, print))",
-        signal.SIGTERM,
-        -signal.SIGTERM,
-        True,
-    ),
+    "interrupted": ("", signal.SIGINT, -signal.SIGINT, True),
     "handled": ("signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))", signal.SIGTERM, 143, True),
     "handled-as-a-failure": ("signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))", signal.SIGTERM, 1, False),
     "killed": ("", signal.SIGKILL, -signal.SIGKILL, False),

@@ -104,13 +104,6 @@ int initialized(int code, Site site) {
   return code;
 }
 
-// Finalizing waits for the other ranks, so a failure that caused it is no further on than it was.
-void renew_doubt() {
-  if (recording.job == nullptr) return;
-  holdup::client::Job& job = *reinterpret_cast<holdup::client::Job*>(recording.job);
-  if (!job.forked()) job.roster().doubts().renew();
-}
-
 void leave() {
   char problem[512] = "";
   holdup_problem(recording.job, problem, sizeof problem);
@@ -133,10 +126,9 @@ int MPI_Init_thread(int* argc, char*** argv, int required, int* provided) {
 int MPI_Finalize() {
   if (const std::unique_ptr<Rank> rank{recording.rank.exchange(nullptr)}) {
     rank->activity.take_back_worker();
-    python_has_raised() ? holdup_abandon(recording.worker) : holdup_end_in_doubt(recording.job, recording.worker);
+    python_has_raised() ? holdup_abandon(recording.worker) : holdup_end(recording.worker);
   }
   const int code = PMPI_Finalize();
-  renew_doubt();
   leave();
   return code;
 }

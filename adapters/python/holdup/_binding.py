@@ -80,11 +80,25 @@ def _checked(handle: int | None) -> int | None:
     return handle
 
 
-def _is_failure(error: BaseException | None) -> bool:
-    """Cancelling a task or closing a generator is none."""
+class _Ending(enum.Enum):
+    FINISHED = enum.auto()
+    FAILED = enum.auto()
+    STOPPED = enum.auto()  # on purpose
+
+
+def _ending_with(status: object) -> _Ending:
+    if status in (128 + signal.SIGHUP, 128 + signal.SIGINT, 128 + signal.SIGTERM):
+        return _Ending.STOPPED
+    return _Ending.FINISHED if status in (None, 0) else _Ending.FAILED
+
+
+def _ending_by(error: BaseException | None) -> _Ending:
+    """Cancelling a task or closing a generator is no failure."""
     if isinstance(error, SystemExit):
-        return error.code not in (None, 0)
-    return isinstance(error, (Exception, KeyboardInterrupt))
+        return _ending_with(error.code)
+    if isinstance(error, KeyboardInterrupt):
+        return _Ending.STOPPED
+    return _Ending.FAILED if isinstance(error, Exception) else _Ending.FINISHED
 
 
 def _is_exiting() -> bool:
@@ -93,7 +107,7 @@ def _is_exiting() -> bool:
 
 
 def _is_dying() -> bool:
-    """Of an uncaught exception. After an interrupt Python ends by the signal, so the library sees no exit.
+    """Of an uncaught exception.
 
     Whatever shows an exception keeps its traceback, but only one that reached the top of a program ended that. A prompt
     goes on, and so may a program that embeds Python.
@@ -105,13 +119,16 @@ def _is_dying() -> bool:
     return top.f_back is None and top.f_code.co_name in ("<module>", "_run_module_as_main")
 
 
+def _ending_so_far() -> _Ending:
+    return _ending_by(sys.last_value) if _is_dying() else _Ending.FINISHED
+
+
 def _may_be_failing() -> bool:
     """A failure unwinds by cancelling tasks, closing generators and running `finally` blocks, as a success may too."""
     return sys.exc_info()[1] is not None or _is_exiting()
 
 
 _open_jobs: set[Job] = set()
-_jobs_in_doubt: set[Job] = set()
 
 
 def _withdraw_closed_ends() -> None:
@@ -120,12 +137,11 @@ def _withdraw_closed_ends() -> None:
 
 
 @atexit.register
-def _withdraw_ends_after_a_traceback() -> None:
-    if _is_dying():
-        for job in list(_jobs_in_doubt):
-            if job._c.holdup_withdraw_ends(job._handle):
-                job._close(_FLUSH_S, failed=True)
-        _withdraw_closed_ends()
+def _close_jobs_after_an_interrupt() -> None:
+    """The library sees the status of a failure, but after an interrupt Python ends by the signal."""
+    if _ending_so_far() is _Ending.STOPPED:
+        for job in list(_open_jobs):
+            job.close()
 
 
 def _is_child_of_multiprocessing() -> bool:
@@ -144,30 +160,14 @@ def _close_jobs_at_os_exit() -> None:
     def close_and_exit(status: int) -> NoReturn:
         try:
             for job in list(_open_jobs):
-                job._close(_FLUSH_S, failed=status != 0)
-            if status != 0:
+                job._close(_FLUSH_S, _ending_with(status))
+            if _ending_with(status) is _Ending.FAILED:
                 _withdraw_closed_ends()
         finally:
             os_exit(status)
 
     close_and_exit.__module__ = "os"  # where pickle looks for it
     os._exit = close_and_exit
-
-
-@functools.cache
-def _tell_of_raised_stops() -> None:
-    """The library sees a SIGTERM that is sent to one thread only if its own `raise` sends it."""
-    raise_signal, tell_and_raise = signal.raise_signal, load()["raise"]
-
-    @functools.wraps(raise_signal)
-    def raise_through_library(*arguments: Any) -> None:
-        if arguments == (signal.SIGTERM,) and signal.getsignal(signal.SIGTERM) is signal.SIG_DFL:
-            tell_and_raise(signal.SIGTERM.value)
-        else:
-            raise_signal(*arguments)
-
-    raise_through_library.__module__ = "signal"  # where pickle looks for it
-    signal.raise_signal = raise_through_library
 
 
 class _Handle:
@@ -208,7 +208,7 @@ class Worker:
         return self
 
     def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> None:
-        self._leave(_is_failure(error))
+        self._leave(_ending_by(error))
 
     def run(self, op: Operator, records: int = 0, *, at: int | None = None) -> None:
         if at is None:
@@ -326,16 +326,14 @@ class Worker:
         return int(self._c.holdup_room(self._handle)) if self._handle else _ENDLESS_ROOM
 
     def end(self, *, at: int | None = None) -> None:
-        self._leave(failed=False, at=at)
+        self._leave(_Ending.FINISHED, at=at)
 
     def abandon(self) -> None:
-        self._leave(failed=True)
+        self._leave(_Ending.FAILED)
 
     def terminate(self) -> None:
         """It was stopped on purpose before it had finished. It is missing, but that is no fault."""
-        if self._owned.claim():
-            self._c.holdup_terminate(self._owned.for_release)
-            self._forget()
+        self._leave(_Ending.STOPPED)
 
     def _forget(self) -> None:
         self._job._workers.discard(self)
@@ -344,18 +342,21 @@ class Worker:
 
     def _end_in_doubt(self) -> None:
         """For an engine's clean-up, after which the program may still fail."""
-        self._leave(failed=False, in_doubt=True)
+        self._leave(_Ending.FINISHED, in_doubt=True)
 
-    def _leave(self, failed: bool, at: int | None = None, in_doubt: bool = False) -> None:
+    def _leave(self, ending: _Ending, at: int | None = None, in_doubt: bool = False) -> None:
         if not self._owned.claim():
             return
         if at is not None:
             self._c.holdup_end_at(self._owned.for_release, at)
-        elif not failed and (in_doubt or _may_be_failing()) and self._job._owned.for_release:
-            _jobs_in_doubt.add(self._job)
+        elif ending is _Ending.FAILED:
+            self._c.holdup_abandon(self._owned.for_release)
+        elif ending is _Ending.STOPPED:
+            self._c.holdup_terminate(self._owned.for_release)
+        elif in_doubt or _may_be_failing():
             self._c.holdup_end_in_doubt(self._job._owned.for_release, self._owned.for_release)
         else:
-            (self._c.holdup_abandon if failed else self._c.holdup_end)(self._owned.for_release)
+            self._c.holdup_end(self._owned.for_release)
         self._forget()
 
 
@@ -422,9 +423,8 @@ class Job:
         self._owned = _Handle(None if turned_off else self._open(options))
         self._handle = self._owned.for_use
         if self._handle:
-            _tell_of_raised_stops()
-        if self._handle and _is_child_of_multiprocessing():
             _open_jobs.add(self)
+        if self._handle and _is_child_of_multiprocessing():
             _close_jobs_at_os_exit()
 
     def _open(self, options: Options) -> int | None:
@@ -441,7 +441,7 @@ class Job:
         return self
 
     def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> None:
-        self._close(_FLUSH_S, _is_failure(error))
+        self._close(_FLUSH_S, _ending_by(error))
 
     def now(self) -> int:
         """The clock that stamps events, in nanoseconds since the Unix epoch; 0 if the job records nothing."""
@@ -532,16 +532,16 @@ class Job:
 
     def close(self, flush_s: float = _FLUSH_S) -> Counters:
         """Ends the open workers, and waits up to `flush_s` for acknowledgements while other threads run on."""
-        return self._close(flush_s, failed=_is_dying())
+        return self._close(flush_s, _ending_so_far())
 
-    def _close(self, flush_s: float, failed: bool) -> Counters:
+    def _close(self, flush_s: float, ending: _Ending) -> Counters:
         flush_ms = c_uint32(int(min(max(flush_s * 1000, 0), _LONGEST_FLUSH_MS)))
         counters = _RawCounters()
-        if failed:
+        if ending is _Ending.FAILED:
             self._c.holdup_withdraw_ends(self._handle)
         if self._owned.claim() and self._owned.for_release:
             for worker in list(self._workers):
-                worker._leave(failed)
+                worker._leave(ending)
                 worker._owned.clear()  # another thread may be about to end it
             for relay in list(self._relays):
                 relay._owned.clear()
@@ -549,5 +549,4 @@ class Job:
             self._owned.clear()
             ctypes.CDLL(self._c._name).holdup_close(handle, flush_ms, counters)
         _open_jobs.discard(self)
-        _jobs_in_doubt.discard(self)
         return Counters(*counters)

@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "assembler/roll_call/roll_call.hpp"
-#include "assembler/stops.hpp"
 #include "wire/placement.hpp"
 
 namespace holdup::assembler::roll_call {
@@ -137,20 +136,13 @@ void note_execs(RollCall& call) {
   }
 }
 
-// The workers whose last segment from this source holds an end, with that slice's start.
-std::map<WorkerId, Nanos> ends_of(const RollCall& call, SourceId id) {
-  std::map<WorkerId, std::pair<int, bool>> last;  // with whether the life goes on
-  for (const auto& [key, origin] : call.origins) {
-    if (origin.source != id) continue;
-    const Delivered& delivered = call.fenced.segments.at(key);
-    const int slice = std::bit_width(delivered.slices) - 1;
-    last[key.worker] = std::max(last[key.worker], {slice, delivered.ends == 0});
+void stop_lives(Run& run, const Statement& stop, Nanos start) {
+  for (auto& [worker, life] : run.lives) {
+    if (life.source != stop.source || life.state == LifeState::ended) continue;
+    // The launcher may have been slow, so any later time could outrank a successor's life.
+    if (life.state == LifeState::running) life.until = std::max(life.until, start);
+    life.state = std::max(life.state, stop.failed ? LifeState::failed : LifeState::terminated);
   }
-  std::map<WorkerId, Nanos> ends;
-  for (const auto& [worker, each] : last) {
-    if (!each.second) ends[worker] = call.start + each.first * kSliceLength;
-  }
-  return ends;
 }
 
 }  // namespace
@@ -200,20 +192,29 @@ void hear_statements(RollCall& call) {
   note_execs(call);
 }
 
-// A stop may be filed under earlier windows too, and counts in those that the source did not live to close. It does
-// not put the source among the departed, so one that speaks again is admitted again.
+// A stop may be filed under an earlier window too, and counts there if the source did not live to close it.
 void hear_stops(RollCall& call) {
-  for (const Statement& stop : first_stops(call.fenced.statements)) {
-    if (stop.stopped_at < call.end) note_death(call, stop.source, stop.stopped_at);
+  for (const Statement& stop : call.fenced.statements) {
+    if (stop.kind != Statement::Kind::stop) continue;
+    const bool is_gone = stop.stopped_at < call.end;
+    if (is_gone) note_death(call, stop.source, stop.stopped_at);
+    if (is_gone && call.among_replaced(stop.source) == nullptr) {
+      WindowId& deadline = call.result.table.departed[stop.source];
+      deadline = std::max(deadline, stop.deadline);
+    }
     if (!call.showings.contains(stop.source)) continue;
     Showing& showing = call.showings.at(stop.source);
-    Run& run = call.runs()[showing.run];
-    if (run.launch != stop.launch || showing.departs || (showing.closed && stop.stopped_at >= call.end)) continue;
-    showing.stopped = showing.spoke = true;
+    if (showing.closed && (showing.departs || !is_gone)) continue;
+    showing.stopped |= !stop.failed;
+    showing.spoke = true;
     showing.closed = false;
-    showing.departs = stop.stopped_at < call.end;
-    terminate_lives(run, stop, call.start, ends_of(call, stop.source));
-    if (run.launch.is_elastic()) add_to_turnout(run, stop, showing.departs, call.turnouts[showing.run]);
+    showing.departs |= is_gone;
+    Run& run = call.runs()[showing.run];
+    stop_lives(run, stop, call.start);
+    if (!is_gone || !run.launch.is_elastic()) continue;
+    cluster::Presence presence{.began = call.source(stop.source).began, .left = stop.stopped_at};
+    for (const WorkerId worker : call.source(stop.source).workers) presence.opened[worker] = presence.began;
+    cluster::merge(call.turnouts[showing.run].sources, stop.source, presence);
   }
 }
 

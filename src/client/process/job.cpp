@@ -12,7 +12,7 @@
 #include "base/limits.hpp"
 #include "base/standard_streams.hpp"
 #include "client/process/blocked_signals.hpp"
-#include "client/process/standby.hpp"
+#include "client/process/closed_jobs.hpp"
 #include "client/vitals/neighbours.hpp"
 #include "segment/names.hpp"
 #include "wire/address.hpp"
@@ -59,6 +59,15 @@ std::optional<wire::Credentials> credentials_of(const holdup_options& options) {
   return loaded;
 }
 
+// An exit's handler may close a job while other threads still record, and nothing shows that it is one. So the rings of
+// workers that were open at a close are freed only when the next job is opened. Inside the fork gate.
+void keep_rings(std::shared_ptr<Roster> closed) {
+  static std::mutex mutex;
+  static auto* const kept = new std::vector<std::shared_ptr<Roster>>;
+  const std::scoped_lock lock(mutex);
+  closed ? kept->push_back(std::move(closed)) : kept->clear();
+}
+
 }  // namespace
 
 wire::LifeState state_after(Exit exit) {
@@ -67,16 +76,16 @@ wire::LifeState state_after(Exit exit) {
 }
 
 Job::Job(const holdup_options& options, std::optional<wire::Credentials> credentials)
-    : roster_(options.workers, options.ring_events == 0 ? 0 : std::max(options.ring_events, kLeastRingEvents),
-              options.paced_from_ns),
-      settings_(options),
+    : shared_roster_(std::make_shared<Roster>(
+          options.workers, options.ring_events == 0 ? 0 : std::max(options.ring_events, kLeastRingEvents),
+          options.paced_from_ns)),
+      settings_{options.job, text(options.cluster), text(options.credentials)},
       process_(getpid()),
       paced_(options.paced_from_ns != 0),
       notices_("events of job '" + text(options.job) + "' are not delivered", options.quiet != 0),
       operator_notices_("job '" + text(options.job) + "'", options.quiet != 0),
       uses_tls_(credentials.has_value()),
       runtime_(std::move(credentials)),
-      tripwire_(runtime_, options.job),
       shipper_(runtime_.loop(), runtime_.network(), roster_, shipper_options(options)) {
   runtime_.on_distrust(
       [this](const std::string& reason) { notices_.tell("credentials", reason + "; check HOLDUP_CREDENTIALS"); });
@@ -90,35 +99,19 @@ Job* Job::open_checked(const holdup_options& options) try {
   const fork_gate::Inside inside;
   // Otherwise the job's thread would borrow those numbers, just when the program may be putting its log there.
   StandardStreamsReserved().keep_for_good();
+  keep_rings(nullptr);
   const std::shared_ptr<Job> job(new Job(options, credentials_of(options)), [](Job* done) {
     const fork_gate::Inside destroying;
     forget_job(*done);
+    if (done->roster_.has_kept()) keep_rings(done->shared_roster_);
     delete done;
   });
   follow_process(*job);
-  forget_closed_job(job->settings_.job());
   job->start_thread();
   job->handle_ = job;
   return job.get();
 } catch (const Error& error) {
   throw BadSettings(error.what());
-}
-
-std::vector<Job*> Job::reopen_closed(Exit exit) try {
-  std::vector<Job*> reopened;
-  for (ClosedJob& closed : take_closed_jobs(state_after(exit))) {
-    reopened.emplace_back(open(closed.settings.options()))->roster_.doubts().adopt(std::move(closed.doubts));
-  }
-  return reopened;
-} catch (const std::exception&) {
-  return {};
-}
-
-void Job::withdraw_closed_ends(std::chrono::milliseconds patience) {
-  const Deadline due = Clock::now() + patience;
-  const std::vector<Job*> reopened = reopen_closed(Exit::failure);
-  for (Job* job : reopened) job->roster_.doubts().revise(wire::LifeState::failed);
-  for (Job* job : reopened) job->close(std::chrono::nanoseconds(due - Clock::now()).count(), nullptr);
 }
 
 void Job::start_thread() {
@@ -127,7 +120,6 @@ void Job::start_thread() {
   const auto work = [this] {
     const fork_gate::Inside inside;
     ship();
-    tripwire_.disarm();
     if (muted_) thread_->join_by({});  // which detaches it, as an exit joins none
   };
   thread_->start(work, [kept = shared_from_this(), uses_tls = uses_tls_]() mutable {
@@ -146,7 +138,6 @@ Shipper::Options Job::shipper_options(const holdup_options& options) {
   result.courier.whereabouts = own_whereabouts();
   result.courier.has_exited = has_exited;
   result.courier.on_refusal = [this](const std::string& reason) { notices_.tell(reason, reason); };
-  result.after_round = [this](Courier& courier) { tripwire_.renew(courier); };
   if (options.on_acknowledged != nullptr) {
     result.on_acknowledged = [this, tell = options.on_acknowledged,
                               context = options.context](const segment::Header& header) {
@@ -168,6 +159,7 @@ void Job::ship() try {
   watch_process();
   runtime_.run([this] { finish_if_asked(); });
   tell_what_is_left();
+  remember_doubts();
 } catch (const std::exception& error) {
   try {
     roster_.set_problem(std::string("shipping has stopped: ") + error.what());
@@ -217,7 +209,6 @@ void Job::finish_if_asked() {
 
 void Job::begin_exit(Deadline due, Exit exit) {
   muted_ = true;
-  if (exit == Exit::termination) tripwire_.note_stop();
   roster_.keep_recorders();
   begin_finish(due, exit);
 }
@@ -233,40 +224,28 @@ void Job::await_stop(Deadline due) { thread_->await_cleaning(due); }
 void Job::close(Nanos patience, holdup_counters* counters) {
   const Deadline due = Clock::now() + std::chrono::nanoseconds(patience);
   const ForkPutOff put_off;
-  const auto finish_at_exit = [](void* given, Nanos time) {
-    Job& job = *static_cast<Job*>(given);
-    const Deadline by{Clock::duration(time)};
-    job.begin_exit(by, exit_under_way());
-    job.await_stop(by);
-  };
-  if (put_off_for_exit_status({finish_at_exit, this, due.time_since_epoch().count()})) {
-    if (counters != nullptr) await_delivery(due);
-    return take_leave(counters);
-  }
   if (exit_under_way() != Exit::none) {
-    finish_at_exit(this, due.time_since_epoch().count());
+    begin_exit(due, exit_under_way());
+    await_stop(due);
     return take_leave(counters);
   }
-  pass_on_doubts();
   const std::shared_ptr<ShipperThread> thread = thread_;
   {
     const std::unique_lock held = thread->hold();
     const std::shared_ptr<Job> last_use = std::move(handle_);
     begin_finish(due, Exit::none);
     thread->await_work(due);
-    pass_on_doubts();  // those of the lives that the shipper has found failed since
     take_leave(counters);
   }
   thread->join_by(due);
 }
 
-void Job::pass_on_doubts() try {
-  if (Doubts::ByWorker doubts = roster_.doubts().take(); !doubts.empty()) {
-    const fork_gate::Inside inside;
-    remember_closed_job({settings_, std::move(doubts)});
-    stand_by();
-  }
-} catch (const std::bad_alloc&) {  // the ends stand
+void Job::remember_doubts() {
+  Account account = settings_;
+  account.lives = shipper_.ends_in_doubt();
+  if (account.lives.empty()) return;
+  account.identity = shipper_.sources().all().back().identity();
+  remember_closed_job(std::move(account));
 }
 
 // The counters agree with what `on_acknowledged` has been told, also if the thread goes on.
@@ -311,7 +290,7 @@ Worker* Job::open_worker(WorkerId id, const char* name, const char* process, con
   Worker* const worker =
       roster_.open_worker(id, {segment::clean_name(text(name)), place("HOLDUP_PROCESS", process, this_process.c_str()),
                                place("HOLDUP_HOST", host, machine.nodename)});
-  tripwire_.note_opening(id);
+  hear_of_exit_first();
   announce_arrival();
   return worker;
 }

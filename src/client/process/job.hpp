@@ -6,11 +6,9 @@
 #include <mutex>
 
 #include "base/error.hpp"
-#include "client/process/closed_jobs.hpp"
 #include "client/process/notices.hpp"
 #include "client/process/process_hooks.hpp"
 #include "client/process/shipper_thread.hpp"
-#include "client/process/tripwire.hpp"
 #include "client/shipper.hpp"
 #include "wire/runtime.hpp"
 
@@ -36,11 +34,6 @@ class Job : public std::enable_shared_from_this<Job> {
   // No thread may be recording, unless the process is exiting. `counters` may be null.
   void close(Nanos patience, holdup_counters* counters);
 
-  // For an exit that is no success. It opens the closed jobs whose lives that revises, which have only to be finished.
-  static std::vector<Job*> reopen_closed(Exit exit);
-  // For a failure that runs no exit handlers.
-  static void withdraw_closed_ends(std::chrono::milliseconds patience);
-
   // The process is exiting, and its other threads may still be recording. Unless that is a success, the open workers
   // get no end, so that the reports show them missing. These three neither take nor free memory, as a signal's handler
   // may have called exit.
@@ -57,7 +50,6 @@ class Job : public std::enable_shared_from_this<Job> {
   Worker* open_worker(WorkerId id, const char* name, const char* process, const char* host);
   Relay* open_relay();
   Roster& roster() { return roster_; }
-  Tripwire& tripwire() { return tripwire_; }
 
  private:
   Job(const holdup_options& options, std::optional<wire::Credentials> credentials);
@@ -65,7 +57,7 @@ class Job : public std::enable_shared_from_this<Job> {
   void start_thread();
   void begin_finish(Deadline due, Exit exit);
   void finish_if_asked();
-  void pass_on_doubts();
+  void remember_doubts();
   void take_leave(holdup_counters* counters);
   void await_delivery(Deadline deadline);
   void watch_process();
@@ -75,8 +67,9 @@ class Job : public std::enable_shared_from_this<Job> {
   void tell_what_is_left();
   void announce_arrival();
 
-  Roster roster_;
-  const JobSettings settings_;
+  const std::shared_ptr<Roster> shared_roster_;
+  Roster& roster_ = *shared_roster_;
+  const Account settings_;
   const pid_t process_;
   const bool paced_;
   Notices notices_;           // belongs to the shipper's thread
@@ -90,7 +83,6 @@ class Job : public std::enable_shared_from_this<Job> {
   sigset_t opener_signals_{};
   const bool uses_tls_;
   wire::Runtime runtime_;
-  Tripwire tripwire_;
   Shipper shipper_;
   const std::shared_ptr<ShipperThread> thread_ = std::make_shared<ShipperThread>();
   std::shared_ptr<Job> handle_;  // the thread has another, so that a close need not wait for it

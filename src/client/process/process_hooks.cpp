@@ -3,16 +3,13 @@
 #include <openssl/ssl.h>
 #include <pthread.h>
 
-#include <csignal>
 #include <cstdlib>
 #include <mutex>
 #include <set>
 
 #include "base/fork_gate.hpp"
-#include "client/process/blocked_signals.hpp"
-#include "client/process/exit_detector.hpp"
+#include "client/process/closed_jobs.hpp"
 #include "client/process/job.hpp"
-#include "client/process/standby.hpp"
 #include "client/vitals/kernel_file.hpp"
 
 // What pthread_atfork calls. With no owner, exit cannot remove the handlers in the middle of another thread's fork.
@@ -25,8 +22,6 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr std::chrono::seconds kLongestForkWait{2};
-constexpr std::chrono::milliseconds kLongestRaiseWait{1};
-constexpr int kTerminatedStatus = 128 + SIGTERM;
 constexpr std::size_t kThreadsAfterName = 17;  // a place in /proc/self/stat
 
 // Nothing here is destroyed, since a job may be closed by the destructor of a static object. Nor is anything set up
@@ -36,10 +31,7 @@ std::set<Job*>*open_jobs = nullptr, *parents_jobs = nullptr;
 std::atomic<Exit> exit_seen{Exit::none};
 std::atomic<Clock::duration> exit_patience{Job::kExitPatience};  // that is left
 std::atomic<int> cleaning_up{0};
-// These belong to the thread that exits. A worker or job that finds no room stays open, and the status decides that
-// too.
-std::array<ExitAction, 256> awaiting_status;
-std::size_t awaiting_count = 0;
+std::atomic<bool> hears_first{false};
 
 // The caller may be a signal's handler, and have interrupted the thread that holds the lock.
 template <class Visit>
@@ -70,18 +62,13 @@ void for_each_job(Clock::time_point deadline, Visit visit) {
 // A program that used OpenSSL first has it shut down later in the exit. Connections last, but none can be made then.
 void do_what_needs_handshakes() {
   const auto deadline = Clock::now() + exit_patience.load();
-  const Exit exit = exit_seen;
-  if (exit != Exit::success) revise_closed_jobs(exit, deadline);
+  if (exit_seen == Exit::failure) withdraw_closed_ends(deadline);
   for_each_job(deadline, [&](Job& job) { job.await_handshakes(deadline); });
   exit_patience = std::max<Clock::duration>(deadline - Clock::now(), {});
 }
 
 void note_exit(int status, void* /*unused*/) {
-  const Exit exit = status == 0 ? Exit::success : status == kTerminatedStatus ? Exit::termination : Exit::failure;
-  if (exit_seen.exchange(exit) == Exit::none) do_what_needs_handshakes();
-  for (const ExitAction& action : std::span(awaiting_status).first(std::exchange(awaiting_count, 0))) {
-    action.call(action.object, action.time);
-  }
+  if (exit_seen.exchange(exit_with(status)) == Exit::none) do_what_needs_handshakes();
 }
 
 void finish_jobs() {
@@ -115,10 +102,9 @@ void after_fork_in_child() {
   std::construct_at(&jobs_mutex);
   exit_seen = Exit::none;
   exit_patience = Job::kExitPatience;
-  awaiting_count = 0;
   cleaning_up = 0;
   if (open_jobs == nullptr) return;
-  for (Job* job : *open_jobs) job->tripwire().leave_to_parent();
+  hears_first = true;
   parents_jobs->merge(*open_jobs);
 }
 
@@ -153,6 +139,10 @@ void follow_process(Job& job) {
   open_jobs->insert(&job);
 }
 
+void hear_of_exit_first() {
+  if (!hears_first.exchange(true)) on_exit(note_exit, nullptr);
+}
+
 void keep_openssl_for_jobs() {
   if (OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT, nullptr) == 0) throw Error("OpenSSL has been shut down");
   // That option has no effect if the program used OpenSSL first.
@@ -174,20 +164,6 @@ CleaningUp::~CleaningUp() { --cleaning_up; }
 
 Exit exit_under_way() { return exit_seen.load(std::memory_order_relaxed); }
 
-bool put_off_for_exit_status(ExitAction action) {
-  if (exit_under_way() != Exit::none || !is_called_from_exit()) return false;
-  if (awaiting_count == 0) on_exit(note_exit, nullptr);
-  if (awaiting_count < awaiting_status.size()) awaiting_status[awaiting_count++] = action;
-  return true;
-}
-
-void note_raised_sigterm() {
-  const BlockedSignals blocked;  // a handler might never return, and so keep the lock
-  with_open_jobs(Clock::now() + kLongestRaiseWait, [&](const std::set<Job*>& jobs) {
-    for (Job* job : jobs) job->tripwire().note_raise(sigismember(&blocked.before(), SIGTERM) == 1);
-  });
-}
-
 // A look-up's thread inherits its shipper's name.
 bool only_shippers_are_left() {
   const auto status = [] {
@@ -198,8 +174,7 @@ bool only_shippers_are_left() {
   std::int64_t shippers = 0;
   std::error_code error;
   for (std::filesystem::directory_iterator task("/proc/self/task", error), end; task != end; task.increment(error)) {
-    const std::string_view name = KernelFile(task->path() / "comm").read();
-    shippers += name.starts_with(kShipperName) || name.starts_with(kWatcherName);
+    shippers += KernelFile(task->path() / "comm").read().starts_with(kShipperName);
   }
   return number_at(status(), kThreadsAfterName) == shippers + 1;
 }

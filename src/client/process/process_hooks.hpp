@@ -1,10 +1,11 @@
 // What the open jobs do when their process exits or forks.
 //
 // A signal's handler may call exit while its thread is inside the allocator. So the exiting thread neither takes nor
-// frees memory here, and waits for the jobs' threads only until a deadline.
+// frees memory here, and waits for the jobs' threads only until a deadline. The one exception is a failure after a
+// close with ends in doubt (closed_jobs.hpp).
 #pragma once
 
-#include <cstdint>
+#include "client/process/account.hpp"
 
 namespace holdup::client {
 
@@ -24,9 +25,12 @@ class ForkPutOff {
   const bool was_forking_;
 };
 
-// When the process calls exit, returns from main or is terminated, the job delivers what it has recorded. A fork waits
-// until its thread holds no lock.
+// When the process calls exit or returns from main, the job delivers what it has recorded. A fork waits until
+// its thread holds no lock.
 void follow_process(Job& job);
+// As a worker is opened. An exit then tells its status ahead of the handlers that the program has
+// registered so far, such as the destructor of a static job. Only the first call counts.
+void hear_of_exit_first();
 // Inside the fork gate, and before a job uses OpenSSL, which must not be torn down under its thread. Throws
 // Error if it has been already.
 void keep_openssl_for_jobs();
@@ -40,23 +44,11 @@ struct CleaningUp {
   ~CleaningUp();
 };
 
-enum class Exit { none, success, failure, termination };  // the last has the status of a death by SIGTERM
+// `none` also in the first handlers of an exit, which run before it tells its status.
 Exit exit_under_way();
-struct ExitAction {
-  void (*call)(void* object, std::int64_t time);
-  void* object;
-  std::int64_t time;
-};
-// Exit first runs the destructors of thread-local objects, and the handlers that are newer than the first job, and only
-// then tells its status. In those this returns true, and `action` is called as soon as the status is known.
-bool put_off_for_exit_status(ExitAction action);
-
-// The process is about to send itself SIGTERM. This is safe in a signal's handler.
-void note_raised_sigterm();
 
 // Whether main has called pthread_exit, and every other thread of the program's own has finished.
 bool only_shippers_are_left();
 inline constexpr const char* kShipperName = "holdup-shipper";
-inline constexpr const char* kWatcherName = "holdup-watcher";  // it ends with its shipper
 
 }  // namespace holdup::client

@@ -57,6 +57,8 @@ struct Worker : Recorder {
   std::atomic<Nanos> left_at{0};
   std::atomic<Life> life{Life::open};
   std::atomic<bool> was_stopped{false};  // on purpose, if it is abandoned
+  std::atomic<bool> in_doubt{false};     // if it ends, a failure takes that back
+  std::atomic<bool> cut_short{false};    // by a close or an exit, so its thread may still record
   std::atomic<bool> must_end{false};     // or even an exit with 0 abandons it
   std::atomic<Nanos> advanced_to{0};
   std::atomic<std::uint64_t> unreported{0};  // events lost since the shipper last wrote a gap

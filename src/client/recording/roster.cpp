@@ -63,7 +63,6 @@ Worker* Roster::open_worker(WorkerId id, segment::Names names) {
   recorders_[worker.get()] = worker;
   arrivals_.workers.push_back(worker.get());
   latest_[id] = worker.get();
-  doubts_.forget(id);
   return worker.get();
 }
 
@@ -87,16 +86,16 @@ void Roster::retire(const Worker* worker) {
     const auto latest = latest_.find(worker->id);
     if (latest != latest_.end() && latest->second == worker) latest_.erase(latest);
   }
-  retire(static_cast<const Recorder*>(worker));
+  retire(static_cast<const Recorder*>(worker), worker->cut_short);
 }
 
-void Roster::retire(const Recorder* recorder) {
+void Roster::retire(const Recorder* recorder, bool keep) {
   std::shared_ptr<Recorder> freed_after_unlocking;
   const std::scoped_lock lock(mutex_);
   retired_.recorded += recorder->recorded.read();
   retired_.dropped += recorder->dropped.read();
   freed_after_unlocking = std::move(recorders_.extract(recorder).mapped());
-  if (keeping_) kept_.push_back(freed_after_unlocking);
+  if (keep || keeping_) kept_.push_back(freed_after_unlocking);
 }
 
 bool Roster::tell(WorkerId id, Told told) {

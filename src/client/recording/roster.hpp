@@ -7,10 +7,10 @@
 
 #include "client/delivery/backlog.hpp"
 #include "client/recording/coordination.hpp"
-#include "client/recording/doubts.hpp"
 #include "client/recording/recorder.hpp"
 #include "client/recording/stopwatch.hpp"
 #include "holdup/holdup.h"
+#include "wire/statement.hpp"
 
 namespace holdup::client {
 
@@ -37,15 +37,25 @@ class Roster {
   Relay* open_relay();
   Arrivals take_arrivals();
   void retire(const Worker* worker);
-  void retire(const Recorder* recorder);
+  void retire(const Recorder* recorder, bool keep = false);
   // From now on none is freed before the roster is, since threads may record into one that the shipper has retired.
   void keep_recorders() { keeping_ = true; }
+  // That holds too for a worker that is `cut_short`.
+  bool has_kept() const { return !kept_.empty(); }
 
   // As Courier::insist.
   void insist() { insists_ = true; }
   bool insists() const { return insists_; }
 
-  Doubts& doubts() { return doubts_; }
+  // Before the worker ends.
+  void doubt(Worker& worker) { worker.in_doubt = any_in_doubt_ = true; }
+  // Takes back the ends that are in doubt by now, and returns whether there were any.
+  bool withdraw_ends() {
+    withdrawn_at_ = clock_.now();
+    return any_in_doubt_.exchange(false);
+  }
+  Nanos withdrawn_at() const { return withdrawn_at_; }
+
   Coordination& coordination() { return coordination_; }
 
   // Returns whether the worker is open, and so was told.
@@ -70,7 +80,8 @@ class Roster {
   alignas(kCacheLineBytes) std::array<Tally, 3> fates_;
   std::atomic<segment::OpId> operator_count_{1};
   Stopwatch runtime_pauses_;
-  Doubts doubts_;
+  std::atomic<bool> any_in_doubt_{false};
+  std::atomic<Nanos> withdrawn_at_{0};
   Coordination coordination_{clock_, launch_.is_elastic() && !paced_};
   std::atomic<int> roomy_left_;  // every worker takes one, so it may be negative
 

@@ -91,10 +91,8 @@ void await_sigterm(std::string_view which) {
   sigaddset(&sigterm, SIGTERM);
   pthread_sigmask(SIG_BLOCK, &sigterm, nullptr);
   work(open_worker());
-  if (which == "wake-and-crash") kill(getpid(), SIGTERM), usleep(20'000);
   int number = 0;
   sigwait(&sigterm, &number);
-  if (which == "wake-and-crash") usleep(200'000), _exit(1);
   if (which == "await-and-raise") raise_again(number);
   pthread_sigmask(SIG_UNBLOCK, &sigterm, nullptr);
   std::raise(number);
@@ -161,16 +159,13 @@ int main(int, char** arguments) {
   if (which.starts_with("exit")) std::signal(SIGTERM, exit_inside_allocator);
   if (which == "raise-again") std::signal(SIGTERM, raise_again);
   if (which == "kill-again") std::signal(SIGTERM, kill_again);
-  if (which == "raise-and-crash")
-    std::signal(SIGTERM, [](int number) { raise_again(number), sleep(3), std::raise(SIGKILL); });
   if (which == "exit-with-one-arena") {
     std::signal(SIGTERM, [](int number) { allocator_is_locked_for_all = true, exit_inside_allocator(number); });
   }
   if (which == "exit-with-statics") {
     static holdup::Job kept(job_name, 1);
-    static holdup::Worker worker = kept.worker(0);
     job = kept.get();
-    work_for_ever(worker.get());
+    work_for_ever(holdup_worker_open(job, 0, nullptr, nullptr, nullptr));
   }
   if (which == "exit-after-close") {
     holdup_abandon(open_worker());
@@ -182,7 +177,7 @@ int main(int, char** arguments) {
   if (which == "no-files") setrlimit(RLIMIT_FSIZE, &none);
   if (which == "subreaper") prctl(PR_SET_CHILD_SUBREAPER, 1);
   if (which == "pipeline") std::thread(commit_at_end_of_input).join();
-  if (which.starts_with("await") || which == "wake-and-crash") await_sigterm(which);
+  if (which.starts_with("await")) await_sigterm(which);
   if (which.starts_with("no-streams")) print_to_closed_streams(which.ends_with("later"));
   if (which == "coroutine") end_in_coroutine();
   if (which == "look-around" || which == "subreaper") look_around();

@@ -66,7 +66,7 @@ public final class Worker extends Timeline implements AutoCloseable {
     job.release(handle, worker -> Native.record(worker, Native.END, time, 0, 0, 0));
   }
 
-  /** It ends, but goes missing if the process exits with a failure within 5 s, or by {@link Job#withdrawEnds}. */
+  /** It ends, but goes missing if the process then exits with a failure, or by {@link Job#withdrawEnds}. */
   public void endInDoubt() {
     job.release(handle, worker -> Native.endInDoubt(job.pointer, worker));
   }

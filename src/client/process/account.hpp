@@ -1,0 +1,33 @@
+// Tells the cluster how a process ended when its job handle no longer can, as the handle is closed or the process gone.
+#pragma once
+
+#include <chrono>
+#include <string>
+#include <vector>
+
+#include "wire/statement.hpp"
+
+namespace holdup::client {
+
+// What it takes to speak for one job handle.
+struct Account {
+  std::string job, cluster, credentials;  // as in holdup_options
+  wire::Statement identity;               // of its newest source
+  std::vector<wire::SourceId> sources;    // that have not said goodbye
+  std::vector<wire::Life> lives;          // once it is closed: the latest of each worker
+
+  bool operator==(const Account&) const = default;
+  MSGPACK_DEFINE(job, cluster, credentials, identity, sources, lives)
+};
+
+enum class Exit { none, success, failure, termination };  // the last is a stop on purpose
+
+// How a process ended, from the status that it gave to `exit`. Those of a shell's for SIGHUP, SIGINT and SIGTERM are
+// stops.
+Exit exit_with(int status);
+
+// Says that the sources are gone. A failure takes back the ends among the lives, and a stop excuses their failures.
+// Returns why that could not be told by the deadline, or nothing.
+std::string tell_of_exit(const Account& account, Exit exit, std::chrono::steady_clock::time_point deadline);
+
+}  // namespace holdup::client
