@@ -27,14 +27,21 @@ class Fault:
     also: tuple[str, str] | None = None  # another kind that is right, with this cause only
 
 
-@contextlib.contextmanager
-def quota(lab: Lab, victim: Machine, draw: random.Random) -> Iterator[str]:
-    before = victim.cpu_seconds()
-    time.sleep(1)
-    used, share = victim.cpu_seconds() - before, draw.uniform(0.35, 0.6)
-    victim.limit_cpu(used * share)
-    yield f"a CPU quota of {share:.0%} of the {used:.2f} cores that it used"
-    victim.limit_cpu(None)
+def rate_of(counter: Callable[[], float], seconds: float) -> float:
+    before = counter()
+    time.sleep(seconds)
+    return (counter() - before) / seconds
+
+
+def quota(least: float, most: float, measured_s: float) -> Injection:
+    @contextlib.contextmanager
+    def inject(lab: Lab, victim: Machine, draw: random.Random) -> Iterator[str]:
+        used, share = rate_of(victim.cpu_seconds, measured_s), draw.uniform(least, most)
+        victim.limit_cpu(used * share)
+        yield f"a CPU quota of {share:.0%} of the {used:.2f} cores that it used"
+        victim.limit_cpu(None)
+
+    return inject
 
 
 def rival(least: float, most: float) -> Injection:
@@ -134,7 +141,7 @@ ONE_BLOCKED, ALL_BLOCKED = ("slow_worker", "blocked"), ("slow_operator", "blocke
 FAULTS = {
     "healthy": Fault(input_with(), ()),
     "less-input": Fault(input_with(less_percent=(40, 70)), (), needs="headroom"),
-    "quota": Fault(quota, SLOW, ("cpu_quota",)),
+    "quota": Fault(quota(0.35, 0.6, measured_s=1), SLOW, ("cpu_quota",)),
     "rival": Fault(rival(2, 4), SLOW, ("cpu_contention",), True),
     "weak-rival": Fault(rival(0.5, 1), SLOW, ("cpu_contention",), True),
     "pauses": Fault(pauses, SLOW, ("paused",), True),

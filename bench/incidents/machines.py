@@ -12,9 +12,14 @@ from hosts import Network
 from local_cluster import cpu_seconds
 
 
+def groups_of(prefix: str, machine: int) -> list[Path]:
+    """Those of its CPU, its CPU's accounting and its memory, which may be one and the same."""
+    return [group_path(kind, f"{prefix}-{machine}").resolve() for kind in ("cpu", "cpuacct", "memory")]
+
+
 @contextlib.contextmanager
 def cgroups(prefix: str, machines: int) -> Iterator[None]:
-    paths = {group_path(kind, f"{prefix}-{number}") for kind in ("cpu", "memory") for number in range(1, machines + 1)}
+    paths = {path for number in range(1, machines + 1) for path in groups_of(prefix, number)}
     paths |= {group_path("cpu", f"{prefix}-{name}") for name in ("idle", "rival")}
     with contextlib.ExitStack() as made:
         for path in paths:
@@ -30,7 +35,7 @@ class Machine:
         self.number, self.core, self.network = number, core, network
         self.name = network.add(number)
         self.ip = network.ips[number]
-        self._cpu, self._memory = (group_path(kind, f"{cgroup_prefix}-{number}") for kind in ("cpu", "memory"))
+        self._cpu, self._account, self._memory = groups_of(cgroup_prefix, number)
         # A virtual machine may take milliseconds to wake an idle core, which would be a fault of its own.
         idle = group_path("cpu", f"{cgroup_prefix}-idle")
         (idle / "cpu.idle").write_text("1")
@@ -51,7 +56,7 @@ class Machine:
 
     def launcher(self) -> list[str]:
         """What to put before a command to run it here."""
-        join = "".join(f"echo 0 >{group}/cgroup.procs; " for group in {self._cpu, self._memory})
+        join = "".join(f"echo 0 >{group}/cgroup.procs; " for group in {self._cpu, self._account, self._memory})
         script = f'{join}hostname {self.name}; exec taskset -c {self.core} "$@"'
         return [*self.network.enter(self.number), "unshare", "--uts", "sh", "-ec", script, "-"]
 
@@ -61,7 +66,9 @@ class Machine:
                 os.kill(int(pid), number)
 
     def cpu_seconds(self) -> float:
-        return sum(cpu_seconds(int(pid)) for pid in (self._cpu / "cgroup.procs").read_text().split())
+        if UNIFIED:
+            return int((self._account / "cpu.stat").read_text().split()[1]) / 1e6
+        return int((self._account / "cpuacct.usage").read_text()) / 1e9
 
     def own_seconds(self) -> float:
         """Of its core's time. The core is never idle, so the rest went to work that is no part of the benchmark."""

@@ -26,9 +26,13 @@ def fits(verdict: Json, patterns: list[Json]) -> bool:
     )
 
 
-def verdicts_of(folder: Path) -> dict[int, Json]:
+def reports_of(folder: Path) -> dict[int, Json]:
     lines = subprocess.check_output([BINARY, "analyze", folder / BUNDLE, "--json"]).splitlines()
-    return {report["window"]: report["verdict"] for report in map(json.loads, lines)}
+    return {report["window"]: report for report in map(json.loads, lines)}
+
+
+def verdicts_of(folder: Path) -> dict[int, Json]:
+    return {window: report["verdict"] for window, report in reports_of(folder).items()}
 
 
 def is_lead_on_a_stranger(verdict: Json, truth: Json) -> bool:

@@ -19,7 +19,7 @@ import local_mpi
 from hosts import SOURCES_IP
 from lab import Lab
 from local_cluster import ROOT
-from local_flink import Flink
+from placed_flink import PlacedFlink
 
 BUILT = ROOT / "build" / "incidents"
 
@@ -96,45 +96,12 @@ def lammps(launch: Launch) -> Iterator[None]:
         yield
 
 
-class PlacedFlink(Flink):
-    """A TaskManager with one slot on each machine."""
-
-    jobs = BUILT / "orders.jar"
-
-    def __init__(self, launch: Launch) -> None:
-        self._machines = launch.lab.machines
-        self.first_task_managers = len(self._machines)
-        settings = {
-            "jobmanager.rpc.address": SOURCES_IP,
-            "jobmanager.bind-host": SOURCES_IP,
-            "taskmanager.numberOfTaskSlots": 1,
-            "parallelism.default": len(self._machines),
-            "taskmanager.memory.segment-size": "4kb",
-            "pipeline.auto-watermark-interval": "100ms",
-        }
-        super().__init__(launch.directory, launch.lab.cluster, settings)
-
-    def data_address(self, number: int) -> tuple[str, int]:
-        return self._machines[number - 1].ip, self.port + 4
-
-    def java_for(self, name: str) -> list[str]:
-        if name == "jobmanager":
-            return super().java_for(name)
-        machine = self._machines[int(name.removeprefix("tm-")) - 1]
-        options = [
-            "-Xms300m",
-            "-Xmx300m",
-            "-XX:-UseGCOverheadLimit",
-            "-XX:-UseAdaptiveSizePolicy",
-            "-XX:ParallelGCThreads=1",
-        ]
-        return [*machine.launcher(), *super().java_for(name), *options, f"-Dmachine={machine.number}"]
-
-
 @contextlib.contextmanager
 def flink(launch: Launch) -> Iterator[None]:
     lab = launch.lab
-    with PlacedFlink(launch) as cluster:
+    settings = {"taskmanager.memory.segment-size": "4kb", "pipeline.auto-watermark-interval": "100ms"}
+    heap = ["-Xms300m", "-Xmx300m", "-XX:-UseGCOverheadLimit", "-XX:-UseAdaptiveSizePolicy", "-XX:ParallelGCThreads=1"]
+    with PlacedFlink(lab, launch.directory, BUILT / "orders.jar", settings, options=heap) as cluster:
         work = launch.rate_and_work(2500, 130_000_000)
         cluster.submit(launch.job, "Orders", lab.directory, f"jdbc:{lab.database.url}", *work)
         yield
