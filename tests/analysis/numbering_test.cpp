@@ -100,7 +100,7 @@ TEST(Numbers, AMessageIsTracedToASenderThatLeftBeforeItsReceiverBegan) {
   script.run(1, ms(3600), "reduce");
   script.add(1, ms(3900), Kind::output);
   const std::vector<Json> all = reports(as_elastic(script.cut(4), sparse_number));
-  EXPECT_THAT(all[1]["workers"], testing::IsEmpty());
+  EXPECT_EQ(all[1]["workers"][0]["ended"], true);  // it keeps its row while its message is on its way
   EXPECT_EQ(all[1]["verdict"]["kind"], "none");
   EXPECT_EQ(all[3]["complete"], true);
   EXPECT_EQ(all[3]["path"][0]["from"], sparse_number(0));
@@ -116,8 +116,9 @@ TEST(Numbers, AWaitForAWorkerThatNobodyHasHeardOfIsUnknownTime) {
     script.run(0, ms(700), "work");
     const Json report = reports(as_elastic(script.cut(1), sparse_number)).front();
     EXPECT_DOUBLE_EQ(share_of(report["path"], {{"kind", "unknown"}, {"worker", sparse_number(7)}}), 0.6);
-    EXPECT_EQ(report["workers"][1]["absent"], true);
-    EXPECT_THAT(report["missing"], testing::IsEmpty());
+    // Only a message shows that it has run.
+    EXPECT_EQ(report["workers"][1].value("absent", false), kind == Kind::wait_on);
+    EXPECT_EQ(report["missing"].size(), kind == Kind::wait ? 1 : 0);
   }
 }
 

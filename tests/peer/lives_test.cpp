@@ -70,7 +70,7 @@ TEST_F(Pair, OneThatReturnsLaterThanTheGraceIsMissedAndThenSilent) {
   finish_other();
   at(2);
   launch(run, {1}, 8.5);
-  EXPECT_EQ(amiss_through(8), "4: 1 silent, 1 missed from 2; 5-8: 1 silent");
+  EXPECT_EQ(amiss_through(8), "2-3: 1 silent; 4: 1 silent, 1 missed from 2; 5-8: 1 silent");
   EXPECT_EQ(std::string(report(5).published.report()).find("\"ended\""), std::string::npos);
 }
 
@@ -145,7 +145,7 @@ TEST_F(Pair, AProcessThatExpiredWhileCutOffIsMissedWhenItComesBack) {
   other.open(1);
   at(80.5);
   reconnect(other);
-  EXPECT_EQ(amiss_through(80), "2-60: 1 silent; 61: 1 silent, 1 expired; 74: 1 missed from 64");
+  EXPECT_EQ(amiss_through(80), "2-60: 1 silent; 61: 1 silent, 1 expired; 64-73: 1 silent; 74: 1 missed from 64");
 }
 
 TEST_F(Pair, AnAbandonedWorkerIsListedUntilItIsOpenedAgain) {

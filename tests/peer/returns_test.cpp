@@ -96,7 +96,7 @@ TEST_F(Returns, ALifeIsMissedThoughItsWindowIsLongGoneAndOthersHaveEndedSince) {
   at(30.5);
   ASSERT_FALSE(stage.ledger.contents().contains(cluster::keys::manifest("job", first + 2)));
   reconnect(unheard);
-  EXPECT_EQ(amiss_through(30), "24: 1 missed from 2");
+  EXPECT_EQ(amiss_through(30), "2: 1 silent; 24: 1 missed from 2");
 }
 
 TEST_F(Returns, NewsIsPassedOnByPeersThatDidNotHoldItsWindow) {
@@ -109,7 +109,7 @@ TEST_F(Returns, NewsIsPassedOnByPeersThatDidNotHoldItsWindow) {
   for (const char* address : {"d", "e"}) add_peer(address);
   at(12.5);
   for (const char* address : {"b", "c"}) stage.fabric.mend(unheard.address(), address);
-  EXPECT_EQ(amiss_through(12), "6: 1 missed from 1");
+  EXPECT_EQ(amiss_through(12), "1: 1 silent; 6: 1 missed from 1");
 }
 
 TEST_F(Returns, AFloodOfOneWorkersLostLivesDoesNotHideAnothers) {

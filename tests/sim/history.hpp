@@ -73,6 +73,8 @@ struct History {
   std::deque<Life> lives;
   std::deque<Vouch> vouches;
   std::map<SegmentId, Segment> segments;
+  // The messages that nobody has received: the run and size of their launch, their sender, and their slice.
+  std::set<std::tuple<std::string, std::uint32_t, WorkerId, SliceId>> in_flight;
 };
 
 }  // namespace holdup::sim

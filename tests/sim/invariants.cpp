@@ -544,7 +544,8 @@ class Audit {
   // Invariant 4.
   void check_causes() const {
     for (const auto& [worker, reason] : report_->missing) {
-      demand(given_up() || lost_events(worker) || may_be_silent(worker) || may_be_down(worker) || may_be_owed(worker),
+      demand(given_up() || lost_events(worker) || may_be_silent(worker) || may_be_down(worker) || may_be_owed(worker) ||
+                 ran_unrecorded(worker),
              "promise 3: worker {} is listed as {} for no cause", worker, reason);
     }
   }
@@ -556,6 +557,17 @@ class Audit {
       const bool shed = id.first % kSlicesPerWindow < report_->shed;
       return id.second.worker == worker && (shed || !is_whole(id, segment) || !report_->analysed.contains(id));
     });
+  }
+
+  // Whether it has lately sent messages that no report has the sends of. The others' receives may then list it.
+  bool ran_unrecorded(WorkerId worker) const {
+    const auto is_unrecorded = [&](const auto& each) {
+      const auto report = reports_.find(window_of(each.first.first));
+      return each.first.second.worker == worker &&
+             (!is_whole(each.first, each.second) || !report->second.analysed.contains(each.first));
+    };
+    const WindowId from = window_ - limits_.lease - 1;
+    return std::any_of(history_.segments_of(from).begin(), history_.segments_of(window_).end(), is_unrecorded);
   }
 
   // Whether a process that has had the worker may be in the cluster's table, and has not closed the window.

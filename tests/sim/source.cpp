@@ -138,8 +138,15 @@ Nanos Source::record(Running& running, Nanos until) {
   if (running.idle) return sent;
   const WorkerId worker = running.life.key.worker, workers = process_.launch.workers;
   const WorkerId from = workers == 0 ? worker ^ 1U : (worker + workers - 1) % workers;
-  running.cutter.add(woken, Kind::recv, 0, from, slice_ - 1);
-  running.cutter.add(sent, Kind::send, 0, workers == 0 ? from : (worker + 1) % workers, slice_);
+  const WorkerId to = workers == 0 ? from : (worker + 1) % workers;
+  // A declared worker that never starts is listed in any case, so it stands for one that runs with no library.
+  const auto is_sender = [&](const History::Life& life) { return life.key.worker == from; };
+  const bool arrives = history_.in_flight.erase({process_.launch.run, workers, from, slice_ - 1}) > 0 ||
+                       (workers != 0 && std::ranges::none_of(history_.lives, is_sender));
+  arrives ? running.cutter.add(woken, Kind::recv, 0, from, slice_ - 1)
+          : running.cutter.add(woken, Kind::run, kWork, 0, 0);
+  running.cutter.add(sent, Kind::send, 0, to, slice_);
+  history_.in_flight.emplace(process_.launch.run, workers, worker, slice_);
   running.cutter.add(sent, Kind::wait, kWork, 0, 0);
   return sent;
 }

@@ -174,6 +174,18 @@ void note_if_passed(const Claim& claim, PassedLeads& passed) {
             std::max(passed.slowness, claim.slowness)};
 }
 
+// A late message looks the same whether its link or its sender is slow, unless the sender's events are there.
+bool a_missing_worker_may_explain(const Case& now, const Finding& finding) {
+  if (!finding.culprit.in_network() && finding.culprit.kind != Trouble::unexplained) return false;
+  return std::ranges::any_of(now.seen.ids(), [&](WorkerId id) {
+    const Member& member = now.members[id];
+    const WorkerFacts& worker = now.seen.workers[id];
+    const bool takes_part = worker.total(&WorkerSummary::heard) + worker.total(&WorkerSummary::addressed) > 0 ||
+                            member.ran_unrecorded > 0 || member.entries.known;
+    return member.absence == Member::Absence::silent && takes_part;
+  });
+}
+
 Ratio add_loss(Ratio lost, Ratio loss) { return std::max<Ratio>(0, lost + std::min(loss - kFreeLoss, kMostLoss)); }
 
 }  // namespace
@@ -210,7 +222,9 @@ void confirm_findings(const Case& now, Verdict& verdict) {
     }
     std::erase_if(earlier, [&](const Claim& before) { return is_for(before, finding); });
     if (finding.has_shrunk() && is_only_scaled_down(verdict)) claim.lost = 0;
-    if (!claim.is_confirmed()) {
+    if (a_missing_worker_may_explain(now, finding)) {
+      claim.lost = std::min(claim.lost, kConfirmed - 1);
+    } else if (!claim.is_confirmed()) {
       const bool inherits =
           only_holds_a_backlog(verdict, finding, claim) || only_follows_a_halt(verdict, finding, claim);
       claim.lost = add_loss(claim.lost, inherits ? 0 : loss_under(now, verdict, finding));

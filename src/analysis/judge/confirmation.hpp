@@ -5,7 +5,8 @@
 // no past to show a harm, as for a fault that was there from the start, a cause that is measured in the machine stands
 // in for it.
 //
-// A finding is never confirmed in its first report, and stays confirmed for as long as it is named.
+// A finding is never confirmed in its first report, and stays confirmed for as long as it is named. But one that blames
+// the network or nobody is only a lead while a worker that takes part in the job is silent.
 #pragma once
 
 #include "analysis/judge/verdict.hpp"

@@ -103,7 +103,8 @@ std::vector<WorkerId> still_needed(const Past& past, const Numbering& numbering)
     const Member& member = past.members[id];
     const bool may_be_awaited =
         member.entries.known && member.entries.since() < kTrustAfter * std::max(past.usual_step, kWindowLength);
-    if (member.is_alive() || member.written_off > 0 || may_be_awaited) needed.push_back(numbering.number(id));
+    if (member.is_alive() || member.written_off > 0 || may_be_awaited || member.may_be_heard_from())
+      needed.push_back(numbering.number(id));
   }
   const auto add = [&](const Finding& finding) {
     for (const int id : {finding.culprit.worker, finding.culprit.to, finding.witness.first, finding.witness.second}) {

@@ -263,6 +263,7 @@ Precedent read(Report report, const WindowSpec& spec, const Numbering& expected)
   past = after_restart(std::move(past), spec, relaunch_after(report, since, before, expected));
   // A life that has not ended may have gone on into this window, until another takes its place.
   for (WorkerId id = 0; since == 1 && id < forerunners.size(); ++id) {
+    past.members[id].in_flight = forerunners[id].in_flight;
     if (!forerunners[id].is_alive()) continue;
     past.members[id].names = forerunners[id].names;
     past.members[id].life = Life::alive;

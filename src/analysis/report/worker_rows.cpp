@@ -106,7 +106,7 @@ void write_row(const Case& now, WorkerId id, const Occupation& work, Ratio share
   write_name("host", member.names.host);
   const auto latest = std::ranges::find(facts.slices.rbegin(), facts.slices.rend(), true, &WorkerSummary::born);
   if (latest != facts.slices.rend()) json.number_if_any("clock_offset_us", latest->clock_offset / kMicrosecond);
-  json.flag("ended", member.life == Life::ended && member.written_off == 0);
+  json.flag("ended", member.life == Life::ended && member.written_off == 0 && member.ran_unrecorded < 2);
   json.flag("absent", is_stranger(now.seen, id, member));
   json.close_object();
 }

@@ -18,8 +18,12 @@ struct Member : Habits {
   bool heard_in_silence = false;   // so only its telemetry had stopped
   WorkerId crew = kNoPeer;         // as `join_crews` gives it
   bool left_over = false;          // its life is one of the launch before, whose place has yet to be taken
-  Ratio earlier_cost = 0;  // as a multiple of its like's, at best, in the work that an on-demand job has left; or 0
-  MSGPACK_DEFINE(MSGPACK_BASE(Habits), incarnations, silent_slices, heard_in_silence, crew, left_over, earlier_cost)
+  Ratio earlier_cost = 0;      // as a multiple of its like's, at best, in the work that an on-demand job has left; or 0
+  std::int64_t in_flight = 0;  // how many of its messages may still be received
+  int unseen_for = 0;          // windows since it had events or was heard from, up to kMissedWindows
+  int ran_unrecorded = 0;      // in how many windows, up to two, as the others' events show
+  MSGPACK_DEFINE(MSGPACK_BASE(Habits), incarnations, silent_slices, heard_in_silence, crew, left_over, earlier_cost,
+                 in_flight, unseen_for, ran_unrecorded)
 
   Life life = Life::unborn;  // at the window's end
   int written_off = 0;       // windows for which reports have listed it as silent, if the judge takes it to have left
@@ -40,6 +44,7 @@ struct Member : Habits {
     heard_in_silence = left_over = false;
   }
   bool is_alive() const { return life == Life::alive || life == Life::marking; }
+  bool may_be_heard_from() const { return (in_flight > 0 || ran_unrecorded > 0) && unseen_for < kMissedWindows; }
   bool is_live() const { return is_alive() && !bystander; }
   bool is_whole() const { return absence == Absence::none; }
 };

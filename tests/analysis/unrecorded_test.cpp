@@ -1,0 +1,91 @@
+// Workers that have no events, though the others' events show that they run.
+#include <gmock/gmock.h>
+
+#include "analysis/script.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// The windows whose reports list the worker, and are therefore partial.
+std::vector<int> windows_listing(const std::vector<Json>& all, WorkerId worker) {
+  std::vector<int> windows;
+  for (int i = 0; i < std::ssize(all); ++i) {
+    const auto is_it = [&](const Json& each) { return each["worker"] == worker && each["reason"] == "silent"; };
+    if (std::ranges::any_of(all[i]["missing"], is_it)) windows.push_back(i);
+    EXPECT_EQ(all[i]["complete"], all[i]["missing"].empty());
+  }
+  return windows;
+}
+
+// As the cluster seals them, when worker 1 has said goodbye in the window `last`.
+std::vector<Json> reports_after_goodbye(const Script& script, int windows, int last, bool elastic) {
+  std::vector<SealedWindow> sealed = script.cut(windows);
+  for (int i = 0; i < windows; ++i) {
+    sealed[i].spec.stated = true;
+    if (elastic) sealed[i].spec.workers = 0;
+    if (i > last && !elastic) sealed[i].spec.ended = {1};
+  }
+  return reports(sealed);
+}
+
+// Worker 0 takes a message from worker 1 at each of these times. Worker 1 records `sends`, and ends at half a second.
+Script after_an_end(int sends, const std::vector<Nanos>& receives) {
+  Script script(2);
+  script.wait(0, 0);
+  script.run(1, 0, "make");
+  for (int i = 0; i < std::ssize(receives); ++i) {
+    script.message(1, i < sends ? ms(100 + i) : -1, 0, receives[i]);
+    script.run(0, receives[i], "use");
+    script.wait(0, receives[i] + ms(10));
+  }
+  script.add(1, ms(500), Kind::end);
+  return script;
+}
+
+class Unrecorded : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(DeclaredAndElastic, Unrecorded, testing::Bool());
+
+TEST_P(Unrecorded, LateMessagesFromAWorkerThatHasLeftShowNothing) {
+  const Script script = after_an_end(4, {ms(300), ms(1500), ms(4500), ms(25'500)});
+  EXPECT_THAT(windows_listing(reports_after_goodbye(script, 28, 0, GetParam()), 1), IsEmpty());
+}
+
+TEST_P(Unrecorded, AMessageThatWasNotSentBeforeTheEndListsItsSender) {
+  const Script script = after_an_end(2, {ms(300), ms(1500), ms(3500)});
+  EXPECT_THAT(windows_listing(reports_after_goodbye(script, 6, 0, GetParam()), 1), ElementsAre(3));
+}
+
+TEST_P(Unrecorded, AWorkerThatKeepsSendingIsListedBetweenItsMessages) {
+  const Script script = after_an_end(1, {ms(300), ms(1500), ms(4500), ms(7500)});
+  EXPECT_THAT(windows_listing(reports_after_goodbye(script, 9, 0, GetParam()), 1), ElementsAre(1, 4, 5, 6, 7, 8));
+}
+
+// In each step, three workers wait for a message from worker 1. It records for three seconds, and later slows down.
+TEST_P(Unrecorded, TheNetworkIsNotConfirmedForAStragglerWhoseEventsAreMissing) {
+  constexpr Nanos kLeaves = ms(3000), kOnset = ms(20'000);
+  Script script(4);
+  bool recorded = true;
+  for (Nanos now = 0; now < ms(45'000);) {
+    if (recorded && now + ms(50) >= kLeaves) script.add(1, now, Kind::end);
+    recorded = now + ms(50) < kLeaves;
+    const Nanos next = now + ms(now < kOnset ? 21 : 81);
+    if (recorded) script.run(1, now, "step", 100);
+    for (const WorkerId id : {0, 2, 3}) {
+      script.run(id, now, "step", 100);
+      script.add(id, now + ms(15), Kind::output);
+      script.wait(id, now + ms(15));
+      script.message(1, recorded ? now + ms(20) : -1, id, next);
+    }
+    if (recorded) script.wait(1, now + ms(20));
+    now = next;
+  }
+  const std::vector<Json> all = reports_after_goodbye(script, 44, 2, GetParam());
+  EXPECT_EQ(windows_listing(all, 1).size(), 41);
+  for (const Json& report : all) ASSERT_FALSE(report["verdict"].value("confirmed", false)) << report["verdict"];
+}
+
+}  // namespace
+}  // namespace holdup::analysis
