@@ -22,8 +22,11 @@ constexpr WindowId kStalledWindows = 8;
 // Of one window. A source for each of the most workers needs half of this, and a fence's reply has room for it.
 constexpr std::size_t kMaxStatementBytes = 8 * kMiB;
 constexpr std::size_t kStatementMargin = 256 * kKiB;
-// A slice is sealed with what any of its holders took, and when they refuse some, they do not refuse the same.
-constexpr std::size_t with_room_for_union(std::size_t slice_bytes) { return slice_bytes / 3 * 2; }
+// Each holder counts only what it takes itself, and a segment is acknowledged by any quorum of them. So if each takes
+// this part of what can be analysed, all that is acknowledged can be.
+std::size_t holders_part(std::size_t slice_bytes, const wire::Span& span) {
+  return slice_bytes / wire::holders_to_tolerate(span.tolerate) * span.quorum();
+}
 // A window's manifest lists the incarnations that any holder took, and should leave room in the ledger for the
 // report. But every job may restart within a window.
 constexpr std::size_t most_incarnations(std::size_t workers, std::size_t seats) {
@@ -112,7 +115,7 @@ PutStatus Admission::admit_segment(const wire::Put& request, const Committer::It
   cleared->stream->heard_until[worker] = cleared->heard_until;
   OpenWindow& open = cleared->stream->windows[window_of(slice)];
   open.admitted.add(item.header, item.bytes.view(),
-                    {workers, with_room_for_union(context_.memory.slices),
+                    {workers, holders_part(context_.memory.slices, *cleared->span),
                      most_incarnations(workers == 0 ? kMaxWorkers : workers, cleared->span->seats.size())});
   ++open.slices[slice % kSlicesPerWindow].syncing;
   batch.items.push_back(item);

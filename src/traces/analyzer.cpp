@@ -10,8 +10,8 @@
 namespace holdup::traces {
 namespace {
 
-// A sealed slice is the union of what its three holders took.
-constexpr std::uint64_t kMaxSealedEvents = 3 * kMaxSliceEvents;
+// A sealed slice is the union of what its holders took, and it has up to five.
+constexpr std::uint64_t kMaxSealedEvents = 5 * kMaxSliceEvents;
 // Windows are gathered until there is one for each thread, or until their segments take this much.
 constexpr std::size_t kBatchBytes = 64 * kMiB;
 // Or until the tables with a row for each worker, which even an empty slice has, would take this much.

@@ -34,6 +34,7 @@ class NodeFixture : public testing::Test {
                 .memory = test.memory,
                 .crash_file = test.crash_file,
                 .disk_passes_probe = [this] { return passes_probe; },
+                .tolerate = test.tolerate,
                 .split = test.split,
                 .early_answers = test.early_answers,
                 .fleet_above = test.fleet_above},
@@ -103,6 +104,7 @@ class NodeFixture : public testing::Test {
   store::SegmentStore::Memory segment_memory;   // likewise
   std::filesystem::path crash_file;             // likewise
   store::ReportStore::Retention retention;      // likewise
+  int tolerate = 1;                             // likewise
   assembler::SplitRule split;                   // likewise
   bool early_answers = true;                    // likewise
   std::size_t fleet_above = Node::kFleetAbove;  // likewise
