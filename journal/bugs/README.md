@@ -7,6 +7,10 @@ The testers are models. [The known issues of 0.5.0](known-issues-of-0.5.0.md) na
 
 Each has a paragraph of its own, so that changes to two of them merge. When you close one, replace "Open" with "Fixed", and name the test that failed without the fix and the file that tells of it. Give the same kind of paragraph to an older bug that you close, in order of number, and delete its entry in `docs/known-issues.md`.
 
+**1067.** More than a slice's stated limit could be acknowledged. Fixed, by [stating the limit that holds](1067-a-slices-limit-is-each-holders.md). `SliceLimit.*` reaches it.
+
+**1183.** A full disk shortened a third peer's history. [Fixed](1183-a-full-disk-seconded-the-floor.md), with `sim_upkeep_1420400106` and `Rooms.AFullDiskSecondsNothingThatLargerPeersCouldHold`.
+
 **1301.** A process restarts cleanly and its successor cannot reach the cluster. Every later report is `complete`. Open.
 
 **1302.** An elastic job with no coordinator forgets a cut-off process after 60 s, and then gives `complete` all-clears. Open.
@@ -86,14 +90,13 @@ These are open, the worst of each kind first.
 |---|---|
 | 309, 1105 | False `complete`. A new coordinator repeats an earlier vouch's block and means another process, which is listed for only 60 s. Or all processes fall silent after their coordinator has closed, and only some return. |
 | 301, 305, 822 | A restore from disk images is not told from a power cut. No fix has been tried. |
-| 1161, 1183 | Pins past full quotas can lack copies under Healthy. In one seed, a full disk beside a nearly full store raises the floor too far. |
+| 1161 | Pins past full quotas can lack copies under Healthy. |
 | 343, 344, 348, 960, 963, 1002, 1003, 1064, 1121, 1195, 1197, 1242 | False all-clears or clean ends: small or gradual losses, an elastic job's lost sinks, 344's cut in SQL and its stop under high availability, mpi4py's `sys.exit` and `finally`, two forms of Flink's requests, one of `sigwait`, and Dask keys that name a tenant. |
 | 331, 332, 334 to 342, 345, 346, 519, 812, 964, 965, 967, 977, 1027, 1040, 1122, 1185, 1196, 1200 | Wrong or late answers, and pages for healthy jobs. Two of 96 traces miss the bar. No fix of 1122, 1185 or 1196 has been tried. |
 | 1102, 1104, 1110, 1112, 1193 | Processes are listed without need, after coordinators overlap, a coordinator's clock jumps, or a hello comes after a stop. |
 | 1191, 1244 | On a coroutine's stack, data can be taken for a call of `exit`. Very short Dask tasks with keys of their own are slowed, which has no expected failure. |
 | 465, 1120 | A SIGTERM from `pthread_kill`, or from `raise` in code that is not linked with the library, reads as a crash, which it did not in 2a8abeb7. The way that a stop is told rests on behaviour that Linux does not promise, and has run on one kernel. A closed standard stream looks open. |
 | 924, 1015, 1198, 1262 | Drains that do not end. |
-| 1067 | More than a slice's limit can be acknowledged. |
 | 314, 319, 321 to 325, 327 to 330, 624, 628, 943 | Late reports and needless shedding. 322 to 325 and 327 to 329 have not been run again. 318 did not show. |
 | 316, 317 | Two readings found no defect behind Spark's cost. The CUDA path has never run, as no GPU could be had. |
 | 353 to 357, 539 | The page's shape needs jobs to declare their flows. A slow export can be overtaken, and summaries are outside the disk budgets. Three of the manual's contradictions need fixes in the product. |

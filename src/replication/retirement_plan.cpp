@@ -111,11 +111,17 @@ void wait_for_leases(RetirementPlan& plan, const store::Retired& retired) {
 
 }  // namespace
 
-bool may_raise_floors(std::uint64_t own_bytes, std::span<const Room> others) {
+bool may_raise_floors(std::uint64_t own_bytes, std::span<const Room> others, int copies) {
   const auto is_small_beside = [&](std::uint64_t bytes) {
     return static_cast<double>(own_bytes) < kSmallBelow * static_cast<double>(bytes);
   };
-  const auto seconds = [](const Room& room) { return room.unheard_for == 0 && room.is_short; };
+  const auto is_a_match = [&](const Room& room) {
+    return static_cast<double>(room.bytes.value_or(UINT64_MAX)) >= kSmallBelow * static_cast<double>(own_bytes);
+  };
+  const bool is_needed = std::ranges::count_if(others, is_a_match) < copies;
+  const auto seconds = [&](const Room& room) {
+    return room.unheard_for == 0 && room.is_short && (is_needed || is_a_match(room));
+  };
   const bool can_shed = std::ranges::any_of(
       others, [&](const Room& room) { return room.unheard_for == 0 && is_small_beside(room.bytes.value_or(0)); });
   std::vector<std::uint64_t> rooms;

@@ -42,8 +42,9 @@ struct Room {
 
 // Whether a peer with so much room may raise floors for everyone: another is short of room too, and its own is not far
 // below that of most others. An unknown room counts as large. A peer that is away counts until there is nowhere left
-// to shed to, and it has had the time to restart.
-bool may_raise_floors(std::uint64_t own_bytes, std::span<const Room> others);
+// to shed to, and it has had the time to restart. The shortage of a much smaller peer, such as one whose disk has
+// filled, does not count while enough others are large enough to hold the `copies`.
+bool may_raise_floors(std::uint64_t own_bytes, std::span<const Room> others, int copies = 2);
 
 RetirementPlan plan_retirement(const Shortage& shortage);
 // Shedding loses nothing, so it spares nothing.

@@ -81,8 +81,12 @@ bool Retirer::may_raise_floor() const {
   std::vector<Room> others;
   others.reserve(rooms_.size());
   for (const auto& [peer, room] : rooms_) others.push_back(room);
+  // This peer would have the floor jump over all that it has shed. One that has those windows raises it in steps.
+  const auto& shed = context_.ledger().retention->shed;
+  const auto has_them = [&](const auto& other) { return other.second.unheard_for == 0 && !shed.contains(other.first); };
+  if (shed.contains(context_.self.peer) && std::ranges::any_of(rooms_, has_them)) return false;
   return context_.ledger().peers.at(context_.self.peer)->duty == cluster::Duty::active &&
-         may_raise_floors(store_.usage().room_bytes(), others);
+         may_raise_floors(store_.usage().room_bytes(), others, cluster::Redundancy(context_.ledger()).copies());
 }
 
 store::Floors Retirer::within_needs(store::Floors floors) const {

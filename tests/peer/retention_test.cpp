@@ -62,6 +62,13 @@ TEST(Rooms, OneThatIsUnknownCountsAsLarge) {
   EXPECT_FALSE(may_raise_floors(100, std::vector<Room>{{100, true, 1}, {100}})) << "one that is away seconds nothing";
 }
 
+TEST(Rooms, AFullDiskSecondsNothingThatLargerPeersCouldHold) {
+  EXPECT_FALSE(may_raise_floors(100, std::vector<Room>{{70, true}, {100}, {100}}));
+  EXPECT_TRUE(may_raise_floors(100, std::vector<Room>{{70, true}, {100, true}, {100}}));
+  EXPECT_TRUE(may_raise_floors(100, std::vector<Room>{{70, true}, {100}})) << "only one other could hold them";
+  EXPECT_TRUE(may_raise_floors(100, std::vector<Room>{{70, true}, {100}, {100}}, 3));
+}
+
 // Thirty logs of one window each, in which every stream has so many bytes. The last ten are needed.
 Shortage shortage_of(const std::map<StreamId, std::uint64_t>& rates, bool running = true) {
   Shortage shortage{.excess_bytes = 1};
