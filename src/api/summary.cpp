@@ -25,7 +25,8 @@ Health health_of(simdjson::dom::element report) {
           number("latency"),
           number("since_output_ms"),
           has("keeps_up"),
-          has("may_be_routine")};
+          has("may_be_routine"),
+          number("failed_checkpoints") >= analysis::kHarmfulFailures};
 }
 
 // If no worker runs, and some are silent: whether all of those were told to stop. A worker that the job

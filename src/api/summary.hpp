@@ -34,9 +34,10 @@ struct Health {
   float throughput = -1, latency = -1, since_output_ms = -1;  // negative if the report has none
   bool keeps_up = false;                                      // it is slower, but does all that it is given
   bool may_be_routine = false;                                // its stop may be a first checkpoint
+  bool loses_checkpoints = false;                             // they keep failing, whatever its pace
 
   bool is_bad() const { return state == "slower" || state == "stopped"; }
-  MSGPACK_DEFINE(state, throughput, latency, since_output_ms, keeps_up, may_be_routine)
+  MSGPACK_DEFINE(state, throughput, latency, since_output_ms, keeps_up, may_be_routine, loses_checkpoints)
 };
 
 struct OperatorFigures {
@@ -84,6 +85,7 @@ struct Summary {
   // Whether the job has lost time in this window. A finding counts only where the report's health cannot say. A job
   // that keeps up though a whole stage has become dearer, as after a deploy, is not harmed.
   bool is_harmed() const {
+    if (health.loses_checkpoints && !is_terminated) return true;
     if (is_terminated || health.may_be_routine || (health.keeps_up && kind == "slow_operator")) return false;
     return health.is_bad() || is_silent || kind == "restarting" || (health.state != "fine" && has_fault() && !is_lead);
   }

@@ -8,11 +8,9 @@
 namespace holdup::segment {
 
 void Vitals::add(const Vitals& later) {
-  for (const auto& [name, member] : kSigns) {
+  for (const auto& [name, member, is_level] : kSigns) {
     if (!(later.*member)) continue;
-    const bool level = member == &Vitals::backlog || member == &Vitals::watermark_ms || member == &Vitals::upload_ns ||
-                       member == &Vitals::input_ms || member == &Vitals::reply_ns;
-    const std::int64_t earlier = level ? 0 : (this->*member).value_or(0);
+    const std::int64_t earlier = is_level ? 0 : (this->*member).value_or(0);
     this->*member = std::min(earlier + *(later.*member), kMaxSign);
   }
   if (!later.frame.empty()) frame = later.frame;

@@ -16,8 +16,8 @@ using Sign = std::optional<std::int64_t>;
 // Low enough that a window of the largest job can be summed.
 inline constexpr std::int64_t kMaxSign = (std::int64_t{1} << 45U) - 1;
 
-// All but `backlog`, `watermark_ms`, `upload_ns`, `input_ms`, `reply_ns` and `frame` are amounts, which add up over
-// slices. Those of the machine are read once a window, in its last slice, and are 0 in the others.
+// A sign is an amount, which adds up over slices, unless kSigns calls it a level. Those of the machine are read once a
+// window, in its last slice, and are 0 in the others.
 struct Vitals {
   // The time that the kernel's figures cover. It ends up to 30 ms after the slice. A process with few workers
   // gives them in two slices of each window.
@@ -43,6 +43,9 @@ struct Vitals {
   Sign failures;     // it failed by its own fault, at `frame`
   Sign input_ms;     // the time that its outside system gave to the last record that it read, since the epoch
   Sign reply_ns;     // the mean time in which its asynchronous requests to an outside system were lately answered
+  // The job's checkpoints that have failed since the last that completed, and those of them that could not be stored.
+  Sign failed_checkpoints, unstored_checkpoints;
+  Sign state_ns;      // it ran in its state store, as samples of its stack show
   std::string frame;  // where its code was, as `Class.method`; empty if unavailable
   Samples samples;    // they have a section of their own
 
@@ -55,6 +58,7 @@ struct Vitals {
 struct SignField {
   std::string_view name;  // in JSON
   Sign Vitals::*member;
+  bool is_level = false;  // a later value replaces an earlier one
 };
 // A sign's place here is its number in segments and in holdup.h, so new ones go at the end.
 inline constexpr auto kSigns = std::to_array<SignField>({{"sampled_ns", &Vitals::sampled_ns},
@@ -67,13 +71,16 @@ inline constexpr auto kSigns = std::to_array<SignField>({{"sampled_ns", &Vitals:
                                                          {"steal_ns", &Vitals::steal_ns},
                                                          {"tcp_segments", &Vitals::tcp_segments},
                                                          {"retransmissions", &Vitals::retransmissions},
-                                                         {"backlog", &Vitals::backlog},
+                                                         {"backlog", &Vitals::backlog, true},
                                                          {"records_out", &Vitals::records_out},
-                                                         {"watermark_ms", &Vitals::watermark_ms},
-                                                         {"upload_ns", &Vitals::upload_ns},
+                                                         {"watermark_ms", &Vitals::watermark_ms, true},
+                                                         {"upload_ns", &Vitals::upload_ns, true},
                                                          {"failures", &Vitals::failures},
-                                                         {"input_ms", &Vitals::input_ms},
-                                                         {"reply_ns", &Vitals::reply_ns}});
+                                                         {"input_ms", &Vitals::input_ms, true},
+                                                         {"reply_ns", &Vitals::reply_ns, true},
+                                                         {"failed_checkpoints", &Vitals::failed_checkpoints, true},
+                                                         {"unstored_checkpoints", &Vitals::unstored_checkpoints, true},
+                                                         {"state_ns", &Vitals::state_ns}});
 
 constexpr std::uint32_t sign_number(Sign Vitals::*member) {
   std::uint32_t number = 0;

@@ -123,7 +123,7 @@ class SegmentWriter {
     if (vitals.empty()) return;
     const auto out = std::back_inserter(text_);
     fmt::format_to(out, R"({{"t":{},"worker":{},"ev":"vitals")", time, worker);
-    for (const auto& [name, member] : segment::kSigns) {
+    for (const auto& [name, member, is_level] : segment::kSigns) {
       if (const segment::Sign& sign = vitals.*member) fmt::format_to(out, R"(,"{}":{})", name, *sign);
     }
     if (!vitals.frame.empty()) fmt::format_to(out, R"(,"frame":{})", quoted_json(vitals.frame));

@@ -105,6 +105,33 @@ TEST(Kinds, ACheckpointUploadThatTakesFarLongerThanBeforeIsOverdue) {
   }
 }
 
+// One fails at 8 s and another at 12 s, and one completes at 20 s.
+std::vector<Json> with_failing_checkpoints(bool unstored) {
+  Script script = Scatterer().write(24);
+  for (Nanos time = ms(1000); time < ms(24'000); time += kSliceLength) {
+    const std::int64_t failed = time < ms(8000) || time >= ms(20'000) ? 0 : time < ms(12'000) ? 1 : 2;
+    for (WorkerId id = 0; id < kShards; ++id)
+      script[id].vitals[time] = {.failed_checkpoints = failed, .unstored_checkpoints = unstored ? failed : 0};
+  }
+  return reports(script, 24);
+}
+
+TEST(Kinds, CheckpointsThatFailGetNoAllClearAndAreConfirmedFromTheSecond) {
+  for (const bool unstored : {true, false}) {
+    const std::vector<Json> all = with_failing_checkpoints(unstored);
+    for (int window = 6; window < 24; ++window) {
+      const Json& verdict = all[window]["verdict"];
+      const bool fails = window >= 8 && window < 20;
+      EXPECT_EQ(verdict["kind"], !fails ? "none" : unstored ? "slow_dependency" : "unexplained") << window;
+      EXPECT_EQ(all[window]["health"].value("failed_checkpoints", 0), !fails ? 0 : window < 12 ? 1 : 2) << window;
+      EXPECT_FALSE(verdict.value("restart_helps", false)) << window;
+      EXPECT_EQ(verdict.value("dependency", ""), fails && unstored ? "checkpoint storage" : "") << window;
+    }
+    EXPECT_EQ(all[11]["verdict"]["confirmed"], false);
+    EXPECT_EQ(all[15]["verdict"]["confirmed"], true);
+  }
+}
+
 TEST(Kinds, AWaitForAnOutsideSystemNamesThatSystem) {
   const auto task = [](WorkerId, Nanos now) { return Piecework{now >= ms(6000) ? ms(12) : ms(4)}; };
   Script script = Scatterer{.task = task}.write(12);

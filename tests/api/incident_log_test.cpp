@@ -139,6 +139,12 @@ TEST(IncidentLog, OnlyLostTimeCountsAsHarm) {
   const Json keeping_up{{"health", {{"state", "slower"}, {"keeps_up", true}}}};
   EXPECT_FALSE(summarize(make_judged(1, R"({"kind":"slow_operator"})", "slower", keeping_up)).is_harmed());
   EXPECT_TRUE(summarize(make_judged(1, R"({"kind":"unexplained"})", "slower", keeping_up)).is_harmed());
+  const auto failing = [](int count) {
+    const Json health{{"health", {{"state", "fine"}, {"failed_checkpoints", count}}}};
+    return summarize(make_judged(1, R"({"kind":"slow_dependency"})", "fine", health));
+  };
+  EXPECT_FALSE(failing(1).is_harmed());
+  EXPECT_TRUE(failing(2).is_harmed());
 }
 
 TEST(IncidentLog, AnIncidentGoesByItsConfirmedCulpritThoughALeadLastedLonger) {

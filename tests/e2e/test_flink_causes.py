@@ -19,7 +19,11 @@ JOB = "orders"
 GAP_MS = 8  # 250 records a second from each source
 SOURCES, CHAIN, STOCK, TOTALS = (range(first, first + 4) for first in (0, 4, 8, 12))
 WIDE = 2000
-SETTINGS = {"execution.checkpointing.interval": "1s", "restart-strategy.fixed-delay.delay": "0s"}
+SETTINGS = {
+    "execution.checkpointing.interval": "1s",
+    "restart-strategy.fixed-delay.delay": "0s",
+    "execution.checkpointing.tolerable-failed-checkpoints": 1000,
+}
 VERSIONS = [pytest.param(version, marks=pytest.mark.xdist_group(f"flink-{version}")) for version in ("1.20.1", "2.2.0")]
 Events = list[Json]
 
@@ -166,6 +170,20 @@ def test_an_upload_that_does_not_end_shows_where(orders: Orders) -> None:
         assert TOTALS[2] in uploading(orders.wait_until("an old upload", lambda events: TOTALS[2] in uploading(events)))
     orders.since = time.time() + 0.5
     orders.wait_until("its end", lambda events: signs(events, TOTALS[2], "cpu_ns") and not uploading(events[-200:]))
+
+
+def test_checkpoints_that_cannot_be_stored_are_counted_until_one_completes(orders: Orders) -> None:
+    def counts(events: Events) -> list[tuple[int, int]]:
+        told = (e for e in events if e["worker"] == SOURCES[0] and "failed_checkpoints" in e)
+        return [(e["failed_checkpoints"], e["unstored_checkpoints"]) for e in told]
+
+    with orders.faults(failing_upload=2):
+        events = orders.wait_until("three failures", lambda events: max(counts(events), default=(0, 0)) >= (3, 3))
+        report = orders.cluster.wait_for_report(JOB, lambda report: report["health"].get("failed_checkpoints", 0) >= 3)
+    assert all(failed == unstored for failed, unstored in counts(events))
+    assert "checkpoints have failed" in json.dumps(report["verdict"])
+    orders.since = time.time()
+    orders.wait_until("a checkpoint that completes", lambda events: (0, 0) in counts(events))
 
 
 def test_a_stuck_run_shows_its_frame_and_is_waited_on_for_its_barrier(orders: Orders) -> None:

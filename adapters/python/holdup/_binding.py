@@ -59,6 +59,9 @@ class Sign(enum.IntEnum):
     FAILURES = 14
     INPUT_MS = 15
     REPLY_NS = 16
+    FAILED_CHECKPOINTS = 17
+    UNSTORED_CHECKPOINTS = 18
+    STATE_NS = 19
 
 
 _RawCounters = c_uint64 * len(Counters._fields)

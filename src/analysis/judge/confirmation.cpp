@@ -55,6 +55,7 @@ bool only_waited(const Case& now, const Finding& finding) {
 Ratio loss_under(const Case& now, const Verdict& verdict, const Finding& finding) {
   const Symptom& symptom = verdict.symptom;
   const bool leads = &finding == verdict.findings.data();
+  if (finding.evidence.measure == "failed_checkpoints") return finding.evidence.value >= kHarmfulFailures ? kOne : 0;
   if (finding.guessed || (leads ? verdict.in_recess || is_only_scaled_down(verdict) : finding.has_shrunk())) return 0;
   if (finding.certain || (leads && verdict.falls_behind)) return kOne;
   if (only_waited(now, finding)) return 0;

@@ -1,6 +1,7 @@
 #include "analysis/judge/lag.hpp"
 
 #include "analysis/judge/cause.hpp"
+#include "analysis/judge/checkpoints.hpp"
 #include "analysis/judge/replies.hpp"
 #include "analysis/slice/outside.hpp"
 #include "analysis/window/fetches.hpp"
@@ -351,45 +352,6 @@ void take_replies(const Case& now, Verdict& verdict) {
   name_as_lag(*late, late->cost, verdict);
 }
 
-// Large state takes long to store. So an upload is overdue only beside those before it, and until then one that lags
-// behind the rest is a note.
-void take_upload(const Case& now, Verdict& verdict) {
-  const auto age = [](const WorkerFacts& worker) { return worker.vitals.upload_ns.value_or(0); };
-  const std::vector<WorkerFacts>& workers = now.seen.workers;
-  const auto oldest = std::ranges::max_element(workers, {}, age);
-  if (oldest == workers.end()) return;
-  Uploads& uploads = verdict.next.uploads;
-  const auto overdue = [&](Nanos length) {
-    return uploads.usual > 0 && length >= std::max(kTrustAfter * kWindowLength, times(uploads.usual, kOverdue));
-  };
-  // One that was overdue only begins to move the usual, so that state that has grown is accepted in the end.
-  if (age(*oldest) < uploads.open) {
-    uploads.usual = overdue(uploads.open) ? std::max(kTrustAfter * kWindowLength / 2, times(uploads.usual, kGross))
-                                          : std::max(uploads.open, uploads.usual - uploads.usual / kLearning);
-  }
-  uploads.open = age(*oldest);
-  const bool lags = 2 * std::ranges::count(workers, 0, age) >= std::ssize(workers);
-  const int worker = static_cast<int>(oldest - workers.begin());
-  const auto stuck =
-      std::ranges::count_if(workers, [&](const WorkerFacts& other) { return 2 * age(other) > uploads.open; });
-  Finding finding{.culprit{Trouble::slow_dependency, worker},
-                  .witness{worker, kNobody},
-                  .op = join_op("", "checkpoint storage"),
-                  .evidence{"upload_ms", uploads.open / kMillisecond, uploads.usual / kMillisecond},
-                  .members = static_cast<int>(stuck),
-                  .cause = Cause::blocked};
-  if (stuck > 1) finding.culprit = {.kind = Trouble::slow_dependency, .op = finding.op};
-  if (overdue(uploads.open) && (verdict.findings.empty() || is_standing(verdict.findings.front()))) {
-    verdict.findings = {finding};
-    verdict.second.reset();
-    verdict.fading = false;
-    verdict.cost = 0;
-  } else if (overdue(uploads.open) || (lags && uploads.open >= kTrustAfter * kWindowLength)) {
-    verdict.notes.resize(std::min(verdict.notes.size(), kMostNotes - 1));
-    verdict.notes.push_back(finding);
-  }
-}
-
 }  // namespace
 
 std::vector<WorkerId> sources_without_backlog(const Case& now) {
@@ -407,7 +369,7 @@ void take_lags(const Case& now, Verdict& verdict) {
   take_backlog(now, verdict);
   take_event_time(now, verdict);
   take_replies(now, verdict);
-  take_upload(now, verdict);
+  take_checkpoints(now, verdict);
   follow_supply(now, verdict);
 }
 

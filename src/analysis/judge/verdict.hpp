@@ -14,7 +14,8 @@
 //   sequential_test  whether it is more than noise, and costs enough to matter
 //   cause            why, and whether a restart helps
 //   restarts         whether the job keeps starting again
-//   lag              input that piles up, and checkpoints that are not stored
+//   lag              input that piles up
+//   checkpoints      those that fail, or are not stored
 //   recess           whether a stop is its habit
 //   lull             whether it is only given little to do
 //   incident         whether it is the fault that it was
@@ -56,6 +57,7 @@ struct Verdict {
   bool keeps_up = false;          // it is slower only in its latency
   bool catches_up = false;        // its harm is the backlog that a fault has left, so there is nothing to find
   bool abstained = false;
+  std::int64_t failed_checkpoints = 0;  // in a row
   Past next;
 
   // The finding is a fault that the job had when its interlude began.

@@ -15,6 +15,7 @@ class LagTeller : Teller {
     if (evidence_.measure == "event_time_lost_ms") return event_time();
     if (evidence_.measure == "reply_ms") return replies();
     if (evidence_.measure == "upload_ms") return upload();
+    if (evidence_.measure == "failed_checkpoints") return failed_checkpoints();
     if (evidence_.measure == "behind_ms") return catching_up();
     return {fmt::format("{} No one thing accounts for it. Its time goes to {}.", describe_symptom(verdict_),
                         where_time_went(now_)),
@@ -81,6 +82,19 @@ class LagTeller : Teller {
                             : fmt::format(", where {} is usual", duration(evidence_.typical * kMillisecond))),
             "Check the checkpoint storage, and the way to it.",
             "A restart now would go back to the last whole checkpoint."};
+  }
+
+  Words failed_checkpoints() const {
+    const std::string failed = evidence_.value == 1
+                                   ? "The job's last checkpoint has failed"
+                                   : fmt::format("The job's last {} checkpoints have failed", evidence_.value);
+    const std::string no_restart = " A restart now would go back to the last whole checkpoint.";
+    if (culprit_.kind != Trouble::slow_dependency) {
+      return {failed + ", by a time-out or because a worker declined to take part.",
+              "Read the reason in the engine's log." + no_restart};
+    }
+    return {failed + ", with an error in writing the state.",
+            "Check the checkpoint storage: its space, its permissions and the way to it." + no_restart};
   }
 
   Words catching_up() const {

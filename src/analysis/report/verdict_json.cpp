@@ -134,6 +134,7 @@ Json health_json(const Verdict& verdict) {
   if (symptom.throughput) health["throughput"] = in_hundredths(*symptom.throughput);
   if (symptom.latency && symptom.halted.empty()) health["latency"] = in_hundredths(*symptom.latency);
   put_unless_empty(health, "keeps_up", verdict.keeps_up);
+  if (verdict.failed_checkpoints > 0) health["failed_checkpoints"] = verdict.failed_checkpoints;
   put_unless_empty(health, "may_be_routine", verdict.may_be_routine);
   if (verdict.loss != Verdict::Loss::time)
     health["loss_of"] = verdict.loss == Verdict::Loss::input ? "input" : "latency";

@@ -19,7 +19,8 @@ Words tell_of_scale(const Verdict& verdict, const Finding& finding) {
 
 Words tell(const Teller& teller, const Finding& finding, std::span<const Hop> chain) {
   if (finding.evidence.measure == "backlog_growth" || finding.evidence.measure == "upload_ms" ||
-      finding.evidence.measure == "event_time_lost_ms" || finding.evidence.measure == "reply_ms")
+      finding.evidence.measure == "failed_checkpoints" || finding.evidence.measure == "event_time_lost_ms" ||
+      finding.evidence.measure == "reply_ms")
     return tell_of_lag(teller);
   switch (finding.culprit.kind) {
     case Trouble::slow_worker:

@@ -44,7 +44,7 @@ void spread(const Vitals& sample, SliceId slices, Take take) {
   for (SliceId slice = std::max<SliceId>(slices - kMostSlicesOfASample, 0); slice < slices; ++slice) {
     const Nanos start = start_of(slice), end = start_of(slice + 1);
     Vitals part;
-    for (const auto& [name, member] : segment::kSigns) {
+    for (const auto& [name, member, is_level] : segment::kSigns) {
       const Sign& whole = sample.*member;
       if (whole) part.*member = *scaled(whole, share_before(end)) - *scaled(whole, share_before(start));
     }

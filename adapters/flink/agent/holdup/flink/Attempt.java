@@ -25,6 +25,11 @@ final class Attempt {
     }
   }
 
+  /** Null until the subtask is recorded. */
+  synchronized Checkpoints checkpoints() {
+    return subtask == null ? null : subtask.vitals().checkpoints;
+  }
+
   synchronized void lose(boolean wasStopped) {
     lost = true;
     onPurpose |= wasStopped;

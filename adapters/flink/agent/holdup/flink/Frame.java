@@ -15,6 +15,8 @@ final class Frame {
   final boolean telling;
   /** It passes a record or a watermark from one operator of a chain to the next. */
   final boolean chains;
+  /** It is in the embedded store of a state backend. */
+  final boolean inStateStore;
 
   Frame(Class<?> owner, String method) {
     final String type = owner.getName();
@@ -23,5 +25,6 @@ final class Frame {
     concrete = !Modifier.isAbstract(owner.getModifiers()) && owner != Object.class;
     telling = Stacks.isTelling(type);
     chains = type.equals(TASKS + "ChainingOutput") || type.equals(TASKS + "CopyingChainingOutput");
+    inStateStore = type.startsWith("org.rocksdb.") || type.startsWith("org.forstdb.");
   }
 }

@@ -26,7 +26,7 @@ final class Sampler {
     final Stacks<Frame> stacks = new Stacks<>(Frame::new);
     repeat("holdup-counts", SLICE_NS, Vitals::tellCounts);
     repeat("holdup-backlog", BACKLOG_EVERY_NS, Vitals::tellBacklog);
-    repeat("holdup-stacks", STACK_EVERY_NS, vitals -> vitals.tellFrame(stacks));
+    repeat("holdup-stacks", STACK_EVERY_NS, vitals -> vitals.tellFrame(stacks, STACK_EVERY_NS));
   }
 
   void watch(Vitals vitals) {

@@ -3,7 +3,9 @@ package holdup.flink;
 import holdup.Worker;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -22,8 +24,9 @@ import org.apache.flink.streaming.runtime.tasks.SourceStreamTask;
 import org.apache.flink.streaming.runtime.tasks.StreamTask;
 
 /**
- * Turns what the hooks see of one subtask into its worker's events. A run lasts for one network buffer or one mail, and
- * its records are read from Flink's own counter when it ends, so nothing is done for each record.
+ * Turns what the hooks see of one subtask into its worker's events. A run lasts for one network buffer, and its
+ * records are read from Flink's own counter when it ends, so no event is made for each record. A run that is still
+ * going when the sampler next comes by ends with its current record, so a slow subtask counts as often as a quick one.
  *
  * <p>It belongs to the task's thread. Any thread may call it for an outgoing {@link Link}, and a legacy source's
  * own thread reports its waits for buffers.
@@ -42,6 +45,7 @@ public final class Subtask {
   private final int checkpointOp;
   private final int alignmentOp;
   private final AtomicInteger users = new AtomicInteger(1);  // the task, and each subpartition until it is released
+  private final Map<String, Integer> systems = new HashMap<>();
   private Link[][] inputs = {};
   private BufferWritingResultPartition[] outputs = {};
   private Barriers barriers;
@@ -171,14 +175,24 @@ public final class Subtask {
   }
 
   /**
-   * An operator will await mail in the middle of its work. Only asynchronous I/O is known to wait for an outside
-   * `system`. For any other operator that is null, and the wait is part of its run.
+   * An operator will await mail in the middle of its work. Only asynchronous I/O and look-ups are known to wait for
+   * an outside `system`. For any other operator that is null, and the wait is part of its run.
    */
   public void yields(Integer system) {
     yielding = true;
     if (system != null && isTraced()) {
       finishRun(State.BLOCKED);
       worker.waitFor(op, system);
+    }
+  }
+
+  /** The thread sleeps until a request to its state store, or to another `system`, is answered. Null ends the wait. */
+  public void awaitAnswer(String system) {
+    if (isTraced() && system == null) {
+      startRun();
+    } else if (isTraced()) {
+      finishRun(State.BLOCKED);
+      worker.waitFor(op, systems.computeIfAbsent(system, session::operator));
     }
   }
 
@@ -217,7 +231,17 @@ public final class Subtask {
   /** A mail is about to run. If it says that input has arrived, the wait is left for the receive to end. */
   public void mail(boolean resumes) {
     final boolean messageFollows = resumes && state == State.IDLE && !readsOutside;
-    if (isTraced() && !messageFollows && !(resumes && state == State.RUNNING)) {
+    if (isTraced() && state == State.RUNNING) {
+      runHasOutput = false;
+      betweenRecords();
+    } else if (isTraced() && !messageFollows) {
+      startRun();
+    }
+  }
+
+  /** Whatever record the thread had is done. */
+  public void betweenRecords() {
+    if (vitals.isCountDue() && state == State.RUNNING && !legacySource) {
       startRun();
     }
   }
@@ -371,6 +395,7 @@ public final class Subtask {
       countedRecords += uncounted;
     }
     state = next;
+    vitals.counted();
     vitals.running(next == State.RUNNING);
     runHasOutput = false;
   }

@@ -13,6 +13,7 @@ import org.apache.flink.util.ExceptionUtils;
 
 /** What goes on beside a subtask's runs and waits. Its threads note it here, and the {@link Sampler} passes it on. */
 public final class Vitals {
+  final Checkpoints checkpoints = new Checkpoints();
   private final Life life;
   private final Thread thread = Thread.currentThread();
   private final int kernelThread = Worker.thisThread();
@@ -26,6 +27,7 @@ public final class Vitals {
   private volatile long watermarkMs;
   private volatile boolean watermarkAwaited;
   private volatile boolean running = true;
+  private volatile boolean countDue;
 
   Vitals(Life life, Assignment assignment) {
     this.life = life;
@@ -43,6 +45,17 @@ public final class Vitals {
   void running(boolean now) {
     if (running != now) {
       running = now;
+    }
+  }
+
+  /** Whether the sampler has come by since the subtask last counted its records. */
+  boolean isCountDue() {
+    return countDue;
+  }
+
+  void counted() {
+    if (countDue) {
+      countDue = false;
     }
   }
 
@@ -68,6 +81,8 @@ public final class Vitals {
   }
 
   synchronized void tellCounts() {
+    countDue = true;
+    checkpoints.tell(this::tell);
     if (recordsOut != null) {
       final long out = recordsOut.getCount();
       tell(Sign.RECORDS_OUT, out - countedOut);
@@ -94,9 +109,13 @@ public final class Vitals {
     }
   }
 
-  void tellFrame(Stacks<Frame> stacks) {
+  /** The sample stands for `periodNs`. */
+  void tellFrame(Stacks<Frame> stacks, long periodNs) {
     final List<Frame> stack = running ? stacks.read(thread, kernelThread, this::tell) : List.of();
     if (running) {
+      if (!stack.isEmpty() && stack.get(stack.size() - 1).inStateStore) {
+        tell(Sign.STATE_NS, periodNs);
+      }
       stack.stream().filter(frame -> frame.telling).reduce((outer, inner) -> inner).ifPresent(frame -> {
         final String operator = chain == null ? null : chain.operatorAt(stack);
         tell(operator == null ? frame.name : frame.name + " in " + operator);

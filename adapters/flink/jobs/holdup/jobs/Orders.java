@@ -1,5 +1,6 @@
 package holdup.jobs;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -132,6 +133,9 @@ public final class Orders {
       parts.setOperatorStateRawFuture(new FutureTask<>(() -> {
         for (Faults faults = new Faults(file); faults.get("stuck_upload") == subtask;) {
           Thread.sleep(100);
+        }
+        if (new Faults(file).get("failing_upload") == subtask) {
+          throw new IOException("No space left on device");
         }
         return SnapshotResult.empty();
       }));

@@ -275,7 +275,7 @@ final class Advices {
     }
   }
 
-  // This alone runs for each record. If a key's own code throws, no further sample is due.
+  // This runs for each record. If a key's own code throws, no further sample is due.
   interface SetKey {
     @OnMethodExit(suppress = Throwable.class)
     static void exit(

@@ -36,6 +36,7 @@ public final class Weaver {
   private static final String NETWORK = RUNTIME + "io.network.";
   private static final String STREAMING = "org.apache.flink.streaming.";
   private static final String TASKS = STREAMING + "runtime.tasks.";
+  private static final String TABLE = "org.apache.flink.table.runtime.operators.";
   private static final String FACTORY = RUNTIME + "deployment.TaskDeploymentDescriptorFactory";
   private static final String DESCRIPTOR = RUNTIME + "deployment.TaskDeploymentDescriptor";
   private static final String ATTEMPT_ID = RUNTIME + "executiongraph.ExecutionAttemptID";
@@ -63,6 +64,8 @@ public final class Weaver {
     weaver.plan();
     weaver.planCheckpoints();
     weaver.planWatermarks();
+    weaver.planCounts();
+    weaver.planKeyedRequests();
     weaver.sampleKeys("AbstractStreamOperator", "setKeyContextElement");
     weaver.sampleKeys("AbstractStreamOperatorV2", "internalSetKeyContextElement");
     final Map<String, byte[]> rewritten = new ConcurrentHashMap<>();
@@ -118,6 +121,42 @@ public final class Weaver {
     tag(upload);
     hook(upload, isConstructor(), "KeepVitals");
     hook(upload, named("run"), "Upload");
+
+    addField(ATTEMPT_ID, "holdupCheckpoint", "holdup.flink.Checkpoints$Carrier");
+    measure(RUNTIME + "checkpoint.CheckpointFailureManager", named("handleCheckpointException"), "AbortCheckpoint");
+    measure(RUNTIME + "taskexecutor.TaskExecutor", named("abortCheckpoint"), "HearOfAbort");
+    measure(RUNTIME + "taskexecutor.TaskExecutor", named("confirmCheckpoint"), "HearOfCompletion");
+  }
+
+  private void planCounts() {
+    final Map<String, String> afterEachRecord = Map.of(
+        STREAMING + "runtime.io.AbstractStreamTaskNetworkInput", "processElement",
+        TASKS + "SourceOperatorStreamTask$AsyncDataOutputToOutput", "emitRecord");
+    afterEachRecord.forEach((name, method) -> {
+      tag(name);
+      measure(name, isConstructor(), "KeepSubtask");
+      measure(name, named(method), "EndRecord");
+    });
+  }
+
+  // Asynchronous state came with Flink 2.0, and the two SQL operators with 2.1. An installation may leave SQL out.
+  private void planKeyedRequests() {
+    final String controller = RUNTIME + "asyncprocessing.AsyncExecutionController";
+    if (!describe(controller).getDeclaredMethods().filter(named("waitForNewMails")).isEmpty()) {
+      measure(controller, named("waitForNewMails"), "AwaitAnswer");
+    }
+    watchLookUps(TABLE + "TableKeyedAsyncWaitOperator", "KeyedResultHandler", isConstructor());
+    watchLookUps(TABLE + "join.deltajoin.StreamingDeltaJoinOperator", "ReusableKeyedResultHandler", named("reset"));
+  }
+
+  private void watchLookUps(String operator, String handler, ElementMatcher<? super MethodDescription> asks) {
+    if (types.describe(operator).isResolved()) {
+      final String request = operator + "$" + handler;
+      tag(request);
+      hook(operator, named("open"), "OpenAsync");
+      measure(request, asks, "AskByKey");
+      hook(request, named("complete"), "TakeReply");
+    }
   }
 
   private void planWatermarks() {
@@ -151,17 +190,29 @@ public final class Weaver {
   }
 
   private void tag(String name) {
+    addField(name, "holdupTag", "holdup.flink.Tagged");
+  }
+
+  private void addField(String name, String field, String accessors) {
     edits.put(name, edit(name)
-        .defineField("holdupTag", Object.class, Visibility.PRIVATE, FieldManifestation.VOLATILE)
-        .implement(describe("holdup.flink.Tagged"))
-        .intercept(FieldAccessor.ofField("holdupTag")));
+        .defineField(field, Object.class, Visibility.PRIVATE, FieldManifestation.VOLATILE)
+        .implement(describe(accessors))
+        .intercept(FieldAccessor.ofField(field)));
   }
 
   private void hook(String name, ElementMatcher<? super MethodDescription> methods, String advice) {
+    weave(name, methods, "Advices$" + advice);
+  }
+
+  private void measure(String name, ElementMatcher<? super MethodDescription> methods, String advice) {
+    weave(name, methods, "MeasureAdvices$" + advice);
+  }
+
+  private void weave(String name, ElementMatcher<? super MethodDescription> methods, String advice) {
     if (describe(name).getDeclaredMethods().filter(methods).isEmpty()) {
       throw new IllegalStateException(name + " has no method that matches " + methods);
     }
-    final TypeDescription code = describe("holdup.flink.weaver.Advices$" + advice);
+    final TypeDescription code = describe("holdup.flink.weaver." + advice);
     edits.put(name, edit(name).visit(Advice.to(code, files).on(methods)));
   }
 
