@@ -41,13 +41,13 @@ Each has a paragraph of its own, so that changes to two of them merge. When you 
 
 **1318.** A stage with too few tasks gets an all-clear, or advice to add workers, while most slots idle. Open.
 
-**1319.** All-clears while checkpoints fail, while an executor has been throttled from the start, and while input comes ever later. Open.
+**1319.** All-clears while checkpoints fail, while an executor has been throttled from the start, and while input comes ever later. The checkpoints are [fixed](../flink-measures.md). The rest is open.
 
 **1320.** One host's slow network card is put down to the whole network, or to other hosts. Open.
 
 **1321.** Cache misses are called a slow executor. A Databricks log is refused. An idle GPU is counted as work. Open.
 
-**1322.** Flink's waits in delta joins, keyed asynchronous look-ups and asynchronous state are recorded as work. Open.
+**1322.** Flink's waits in delta joins, keyed asynchronous look-ups and asynchronous state are recorded as work. Fixed: [what the Flink agent did not measure](../flink-measures.md).
 
 **1323.** An elastic job that has just grown is "losing 0%" at 74% of its throughput. Open.
 
