@@ -47,21 +47,21 @@ public final class Profiles {
     final KeySelector<Long, Long> visitor = visit -> visit % 100_003;
     final KeyedStream<Long, Long> keyed = visits.keyBy(visitor, Types.LONG);
     switch (how) {
-      case "state":
-        return keyed.reduce(Long::sum);
-      case "async-state":
-        return keyed.enableAsyncState().flatMap(new Count());
-      case "look-up":
-        return keyed.transform(how, Types.LONG,
-            new TableKeyedAsyncWaitOperatorFactory<>(faults.call("profile", 1), visitor, TIMEOUT_MS, 10));
-      case "call":
-        return AsyncDataStream.unorderedWait(
-            visits.rebalance(), faults.call("profile", 1), TIMEOUT_MS, TimeUnit.MILLISECONDS, 1_000_000);
-      default:
-        return visits.rebalance().map(visit -> {
-          Thread.sleep(Math.max(faults.get("profile_ms"), 0));
-          return FlatOut.hash(visit, 2_000);
-        });
+        case "state":
+          return keyed.reduce(Long::sum);
+        case "async-state":
+          return keyed.enableAsyncState().flatMap(new Count());
+        case "look-up":
+          return keyed.transform(how, Types.LONG,
+              new TableKeyedAsyncWaitOperatorFactory<>(faults.call("profile", 1), visitor, TIMEOUT_MS, 10));
+        case "call":
+          return AsyncDataStream.unorderedWait(
+              visits.rebalance(), faults.call("profile", 1), TIMEOUT_MS, TimeUnit.MILLISECONDS, 1_000_000);
+        default:
+          return visits.rebalance().map(visit -> {
+            Thread.sleep(Math.max(faults.get("profile_ms"), 0));
+            return FlatOut.hash(visit, 2_000);
+          });
     }
   }
 
