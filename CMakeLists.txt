@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(holdup VERSION 0.5.0 DESCRIPTION "Live critical-path analyzer" LANGUAGES C CXX)
+project(holdup VERSION 0.6.0 DESCRIPTION "Live critical-path analyzer" LANGUAGES C CXX)
 
 option(HOLDUP_SERVER "Build the holdup program as well as the client library" ${PROJECT_IS_TOP_LEVEL})
 option(HOLDUP_TESTS "Build the tests and benchmarks" ${HOLDUP_SERVER})
@@ -22,6 +22,7 @@ endif()
 if(HOLDUP_TESTS)
   enable_testing()
   find_package(GTest REQUIRED)
+  add_custom_target(threaded_tests)
   holdup_add_subdirectories(tests)
   if(HOLDUP_SANITIZE)
     add_subdirectory(bench/accuracy EXCLUDE_FROM_ALL)  # tests/accuracy links its library

@@ -1,6 +1,5 @@
 find_package(nlohmann_json REQUIRED)
 add_executable(early_accuracy main.cpp recorded_job.cpp study.cpp)
-holdup_compile_together(early_accuracy)
 target_link_libraries(early_accuracy PRIVATE accuracy_suite nlohmann_json::nlohmann_json)
 
 add_test(NAME accuracy_336_a_stage_that_hangs_is_not_its_punctual_workers

@@ -1,1 +1,1 @@
-holdup_test(base holdup_base)
+holdup_test(base holdup_base THREADED)

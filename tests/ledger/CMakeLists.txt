@@ -1,4 +1,4 @@
-holdup_test(ledger holdup_ledger holdup_sim_parts SHARDS 4)
+holdup_test(ledger holdup_ledger holdup_sim_parts SHARDS 4 THREADED)
 
 # Again with etcd 3.5, whose rules differ from 3.4's.
 if(NOT HOLDUP_SANITIZE)

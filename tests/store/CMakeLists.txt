@@ -1,1 +1,1 @@
-holdup_test(store holdup_store holdup_sim_parts)
+holdup_test(store holdup_store holdup_sim_parts THREADED)

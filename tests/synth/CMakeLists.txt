@@ -1,1 +1,1 @@
-holdup_test(synth holdup_synth)
+holdup_test(synth holdup_synth THREADED)

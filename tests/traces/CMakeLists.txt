@@ -1,1 +1,1 @@
-holdup_test(traces holdup_traces)
+holdup_test(traces holdup_traces THREADED)

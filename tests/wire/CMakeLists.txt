@@ -1,1 +1,1 @@
-holdup_test(wire holdup_wire)
+holdup_test(wire holdup_wire THREADED)
