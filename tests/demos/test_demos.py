@@ -1,11 +1,17 @@
-"""Every demo that the README names, as a user types it. Each needs quiet cores, so scripts/test runs these alone."""
+"""Every demo that the README names, as a user types it."""
 
+import contextlib
 import os
 import re
+import shutil
 import subprocess
+from collections.abc import Iterator, Mapping
+from pathlib import Path
 
 import pytest
-from local_cluster import ROOT
+from local_cluster import ROOT, Cluster
+
+ONSET = "is now a straggler"
 
 
 def engines_in_readme() -> list[str]:
@@ -14,21 +20,40 @@ def engines_in_readme() -> list[str]:
     return re.findall(r"`(\w+)`", sentence[1])
 
 
-@pytest.fixture
-def own_cores() -> str:
-    """This pytest process's share of the cores."""
-    cores = sorted(os.sched_getaffinity(0))
-    number = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
-    each = len(cores) // int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1))
-    if each < 4:
-        pytest.skip("impossible here: it needs four cores")
-    return ",".join(map(str, cores[number * each : (number + 1) * each]))
-
-
-@pytest.mark.parametrize("command", ["scripts/demo", *(f"scripts/demo {engine}" for engine in engines_in_readme())])
-def test_the_demo_finds_its_straggler(command: str, own_cores: str) -> None:
-    environment = {name: value for name, value in os.environ.items() if not name.startswith("HOLDUP_")}
+@contextlib.contextmanager
+def demo(command: str, settings: Mapping[str, str] = {}) -> Iterator["subprocess.Popen[str]"]:
+    if command.split()[-1] not in ("scripts/demo", "mpi") and not shutil.which("micromamba"):
+        pytest.skip("needs micromamba")
+    environment = {name: value for name, value in os.environ.items() if not re.match("HOLDUP_(?!BUILT)", name)}
     # Unlike Python's own time limit, `timeout` lets the demo stop what it has started.
-    typed = ["taskset", "-c", own_cores, "timeout", "600", *command.split()]
-    done = subprocess.run(typed, cwd=ROOT, env=environment, stdout=subprocess.PIPE, text=True)
-    assert done.returncode == 0 and ">>> Found" in done.stdout, done.stdout
+    typed = ["timeout", "600", *command.split()]
+    with subprocess.Popen(typed, cwd=ROOT, env={**environment, **settings}, stdout=subprocess.PIPE, text=True) as run:
+        try:
+            yield run
+        finally:
+            run.terminate()
+
+
+@pytest.mark.soak
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 4, reason="impossible here: it needs four cores")
+@pytest.mark.parametrize("command", ["scripts/demo", *(f"scripts/demo {engine}" for engine in engines_in_readme())])
+def test_the_demo_finds_its_straggler(command: str) -> None:
+    with demo(command) as run:
+        shown = run.communicate()[0]
+    assert run.returncode == 0 and ">>> Found" in shown, shown
+
+
+def test_the_demo_starts_a_cluster_and_exits_with_its_outcome() -> None:
+    with demo("scripts/demo --duration 15s") as run:
+        shown = run.communicate()[0]
+    assert "The live page is at http://127.0.0.1:" in shown and ONSET in shown, shown
+    assert {0: ">>> Found", 1: ">>> holdup did not name worker 3"}[run.returncode] in shown, shown
+
+
+@pytest.mark.parametrize("engine", ["synth", *engines_in_readme()])
+def test_the_demos_job_starts_and_its_events_arrive(engine: str, tmp_path: Path) -> None:
+    with Cluster(tmp_path) as cluster, demo(f"scripts/demo {engine}", {"HOLDUP_CLUSTER": cluster.address}) as run:
+        assert run.stdout and any(ONSET in line for line in run.stdout)
+        cluster.wait_for_report(
+            f"{engine}-demo", lambda report: sum(row["events"] > 0 for row in report["workers"]) > 1
+        )

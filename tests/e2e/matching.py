@@ -2,10 +2,11 @@
 
 import json
 from collections import Counter
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-from local_cluster import Cluster
+from local_cluster import Cluster, Json, wait_for
 
 
 @dataclass
@@ -45,3 +46,26 @@ def match(cluster: Cluster, job: str, trace: Path) -> Matching:
     return Matching(
         len(waking), sum(message in sends for message in waking), len(sends ^ receives), records, kinds, links
     )
+
+
+def wait_for_event(cluster: Cluster, job: str, wanted: Callable[[Json], object], since: float = 0) -> Json:
+    """The job's first event that is `wanted`, and later than `since`, which is in Unix seconds."""
+
+    def probe() -> Json | None:
+        span = ["--from", int(since)] if since else []
+        lines = cluster.run("export", f"--job={job}", *span, "--format=jsonl", "--out=-").stdout.split("\n")[:-1]
+        return next((each for each in map(json.loads, lines) if each.get("t", 0) > since * 1e9 and wanted(each)), None)
+
+    return wait_for(probe, f"an event of job {job!r}", 120)
+
+
+def records_by_worker(cluster: Cluster, job: str, op: str) -> dict[int, int]:
+    """Those of the runs of one operator, once all the job's workers have ended."""
+    cluster.wait_for_report(job, lambda report: all(worker.get("ended") for worker in report["workers"]))
+    records: Counter[int] = Counter()
+    for event in map(
+        json.loads, cluster.run("export", f"--job={job}", "--format=jsonl", "--out=-").stdout.splitlines()
+    ):
+        if event["ev"] == "run" and event["op"] == op:
+            records[event["worker"]] += event.get("records", 0)
+    return dict(records)

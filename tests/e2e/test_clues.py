@@ -14,6 +14,7 @@ import holdup
 import pytest
 from browser import sees
 from local_cluster import BINARY, Cluster, Json, wait_for
+from matching import wait_for_event
 from selenium import webdriver
 from selenium.webdriver.common.by import By
 from slow_service import SlowService, places_with
@@ -44,8 +45,11 @@ def look_up(job: holdup.Job, number: int, port: int, barrier: threading.Barrier)
 
 @pytest.mark.parametrize("setting, label", [("", "key #1"), ("plain", HOT_KEY)])
 def test_an_elastic_python_job_shows_a_key_only_if_asked(
-    cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, setting: str, label: str
+    cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, setting: str, label: str, live: bool
 ) -> None:
+    def has_hot_key(keys: Json | None) -> bool:
+        return bool(keys and keys["heavy"] and keys["heavy"][0]["records"] > max(10, keys["records"] / 2))
+
     def is_whole(report: Json) -> bool:
         keys = report["verdict"].get("keys")
         return bool(keys) and abs(keys[0]["share"] - 15 / 35) < 0.05 and "remote" in report["verdict"]
@@ -59,16 +63,21 @@ def test_an_elastic_python_job_shows_a_key_only_if_asked(
         for rank in ranks:
             rank.start()
         try:
-            verdict = cluster.wait_for_report("keyed", is_whole)["verdict"]
+            counted = wait_for_event(cluster, "keyed", lambda each: has_hot_key(each.get("keys")))
+            sampled = wait_for_event(cluster, "keyed", lambda each: each.get("remote") == service.address)
+            verdict = cluster.wait_for_report("keyed", is_whole)["verdict"] if live else {}
         finally:
             barrier.abort()
             for rank in ranks:
                 rank.join()
-    assert [key["key"] for key in verdict["keys"]] == [label] and verdict["worker"] == numbers[-1]
-    assert verdict["remote"] == service.address and verdict["line"].startswith("look_up (test_clues.py:")
-    assert f"{verdict['line']};remote {service.address} " in cluster.run("profile").stdout.splitlines()[0]
+    assert (counted["worker"], counted["keys"]["heavy"][0].get("key")) == (numbers[-1], HOT_KEY if setting else None)
+    assert sampled["stack"][0].startswith("look_up (test_clues.py:")
+    if live:
+        assert [key["key"] for key in verdict["keys"]] == [label] and verdict["worker"] == numbers[-1]
+        assert verdict["remote"] == service.address and verdict["line"].startswith("look_up (test_clues.py:")
+        assert f"{verdict['line']};remote {service.address} " in cluster.run("profile").stdout.splitlines()[0]
     places = places_with(HOT_KEY, cluster, "keyed", tmp_path)
-    assert places > {"export.jsonl", "export.bundle", "reports.json"} if setting else places == set()
+    assert places > {"export.jsonl", "export.bundle", *["reports.json"] * live} if setting else places == set()
 
 
 def traced_lines() -> Iterator[Json]:

@@ -22,10 +22,13 @@ pytestmark = pytest.mark.xdist_group("commands")
 
 @pytest.fixture(scope="module")
 def onset(shared_cluster: Cluster) -> Json:
-    """The first finding of the job "slow". Beside it run a healthy job with an odd name, and one that ends."""
+    """The first finding of the job "slow", once confirmed. Beside it are a healthy job, and one that has ended."""
     shared_cluster.start("synth", "--job", "slow", *SMALL_JOB, "--fault", "straggler:worker=5,factor=4,at=5s")
     shared_cluster.start("synth", "--job", ODD_NAME, *SMALL_JOB)
     shared_cluster.start("synth", "--job", "brief", *SMALL_JOB, "--duration", "2s")
+    shared_cluster.wait_for_report("brief", lambda report: all(worker.get("ended") for worker in report["workers"]))
+    confirmed = shared_cluster.wait_for_report("slow", lambda report: report["verdict"].get("confirmed", False))
+    wait_for(lambda: all(peer.reports("slow", confirmed["window"] + 1) for peer in shared_cluster.peers), "every peer")
     return shared_cluster.wait_for_report("slow", lambda report: report["verdict"]["kind"] == "slow_worker")
 
 
@@ -35,7 +38,6 @@ def test_why_exits_with_its_answer(shared_cluster: Cluster, onset: Json) -> None
         return result.returncode, result.stdout + result.stderr
 
     assert not onset["verdict"]["confirmed"] and "too early to tell" in onset["verdict"]["advice"]
-    shared_cluster.wait_for_report("slow", lambda report: report["verdict"].get("confirmed", False))
     code, text = why("--job", "slow")
     assert code == 1 and text.startswith("Slow worker: worker 5 (enrich) in tm-1 on host-0; a restart may help\n")
     code, text = why("--job", ODD_NAME)
@@ -53,7 +55,6 @@ def test_why_exits_with_its_answer(shared_cluster: Cluster, onset: Json) -> None
     assert why("--job", "slow", "--from", "yesterday")[0] == 2
     assert "is not a time" in why("--job", "slow", "--from", "2020-02-30")[1]
 
-    shared_cluster.wait_for_report("brief", lambda report: all(worker.get("ended") for worker in report["workers"]))
     wait_for(lambda: why("--job", "brief")[0] == 3, "the last report to grow old")
     wait_for(lambda: "is waiting for" not in why("--job", "brief")[1], "the job's end")
     assert why("--job", "brief")[1].startswith("Cannot tell: the last report of job 'brief' is")

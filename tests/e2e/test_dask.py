@@ -17,7 +17,7 @@ from holdup.dask._labels import partition_in
 from holdup.dask._threads import Threads
 from local_cluster import BINARY, Cluster, Json, free_ports, wait_for
 from local_dask import FROM_CHECKOUT, START_S, Dask
-from matching import match
+from matching import match, wait_for_event
 
 EVERY_KIND_OF_WORK = Path(__file__).with_name("dask_work.py")
 
@@ -44,7 +44,7 @@ def do_every_kind_of_work(dask: Dask, *arguments: str) -> list[str]:
 
 
 def test_the_installed_adapter_names_a_slow_worker_and_a_lost_one_but_not_a_retired_one(
-    shared_cluster: Cluster, tmp_path: Path
+    shared_cluster: Cluster, tmp_path: Path, live: bool
 ) -> None:
     subprocess.run(["cmake", "--install", BINARY.parent, "--prefix", tmp_path, "--component", "client"], check=True)
     installed = {"PYTHONPATH": str(tmp_path / "lib/python3/dist-packages"), "HOLDUP_LIBRARY": ""}
@@ -57,8 +57,12 @@ def test_the_installed_adapter_names_a_slow_worker_and_a_lost_one_but_not_a_reti
         wait_for(lambda: len(shared_cluster.reports("dask")) > 8 and len(dask.steps()) > 20, "the job to have a past")
 
         dask.slow_down("slow", 10)
-        shared_cluster.wait_for_report("dask", lambda report: accused(report) == ("slow_worker", processes["slow"]))
-        shared_cluster.wait_for_report("dask", lambda one: "look_up (programs.py:" in one["verdict"].get("line", ""))
+        wait_for_event(shared_cluster, "dask", lambda event: "look_up (programs.py:" in str(event.get("stack")))
+        if live:
+            shared_cluster.wait_for_report("dask", lambda report: accused(report) == ("slow_worker", processes["slow"]))
+            shared_cluster.wait_for_report(
+                "dask", lambda one: "look_up (programs.py:" in one["verdict"].get("line", "")
+            )
         dask.slow_down("slow", 1)
 
         dask.ask("client.retire_workers(names=['retired'])")

@@ -9,6 +9,7 @@ from pathlib import Path
 import holdup
 import pytest
 from local_cluster import BINARY, ROOT, Cluster, free_ports, wait_for
+from matching import records_by_worker
 
 LIBRARY = BINARY.parent / "libholdup.so.0"
 
@@ -23,11 +24,14 @@ def library(monkeypatch: pytest.MonkeyPatch) -> None:
     [([BINARY.parent / "example_steps"], "update"), ([sys.executable, ROOT / "examples/scoring.py"], "score")],
     ids=["c++", "python"],
 )
-def test_example_is_diagnosed(shared_cluster: Cluster, command: list[str], op: str) -> None:
+def test_example_is_diagnosed(shared_cluster: Cluster, command: list[str], op: str, live: bool) -> None:
     binding = {"PYTHONPATH": str(ROOT / "adapters/python"), "HOLDUP_LIBRARY": str(LIBRARY)}
     subprocess.run([*command, op, "6"], env=shared_cluster.environment | binding, check=True, timeout=120)
-    report = shared_cluster.wait_for_report(op, lambda report: report["verdict"]["kind"] == "slow_worker")
-    assert (report["verdict"]["worker"], report["verdict"]["op"], report["complete"]) == (2, op, True)
+    records = records_by_worker(shared_cluster, op, op)
+    assert list(records.values()) == [records[2]] * 4 and records[2] > 0
+    if live:
+        report = shared_cluster.wait_for_report(op, lambda report: report["verdict"]["kind"] == "slow_worker")
+        assert (report["verdict"]["worker"], report["verdict"]["op"], report["complete"]) == (2, op, True)
 
 
 def test_binding_delivers_every_kind_of_event(shared_cluster: Cluster) -> None:

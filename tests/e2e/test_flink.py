@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 from local_cluster import ROOT, Cluster, Json, wait_for
 from local_flink import AGENT, Flink, worker_named
-from matching import match
+from matching import match, wait_for_event
 
 pytestmark = pytest.mark.xdist_group("flink")
 JOB = "Betrugsprüfung 💳"
@@ -62,7 +62,7 @@ def all_ended(report: Json) -> bool:
 
 
 def test_channels_match_a_straggler_is_named_and_a_restart_is_a_new_generation(
-    cluster: Cluster, tmp_path: Path
+    cluster: Cluster, tmp_path: Path, live: bool
 ) -> None:
     with Flink(tmp_path / "flink", cluster.address, {"restart-strategy.fixed-delay.delay": "0s"}) as flink:
         check_odd_shapes(cluster, flink, tmp_path / "odd.jsonl")
@@ -75,12 +75,18 @@ def test_channels_match_a_straggler_is_named_and_a_restart_is_a_new_generation(
 
         flink.set_faults(slow_subtask=1)
         truth = {"kind": "slow_worker", "worker": worker_named(first, "enrich (2/4)"), "op": "enrich"}
-        found = cluster.wait_for_report(JOB, lambda report: truth.items() <= report["verdict"].items())
-        assert found["verdict"]["evidence"][0]["measure"] in ("ns_per_record", "pause_us")
-        cluster.wait_for_report(
-            JOB,
-            lambda report: any(w["on"] == truth["worker"] and w["op"] == "Source: payments" for w in report["blocked"]),
-        )
+        held_up = {"ev": "wait", "on": truth["worker"], "op": "Source: payments"}
+        waited = wait_for_event(cluster, JOB, lambda event: held_up.items() <= event.items(), since=time.time())
+        cluster.wait_for_report(JOB, lambda report: report["window"] > waited["t"] / 1e9 + 5)  # past a checkpoint
+        if live:
+            found = cluster.wait_for_report(JOB, lambda report: truth.items() <= report["verdict"].items())
+            assert found["verdict"]["evidence"][0]["measure"] in ("ns_per_record", "pause_us")
+            cluster.wait_for_report(
+                JOB,
+                lambda report: any(
+                    w["on"] == truth["worker"] and w["op"] == "Source: payments" for w in report["blocked"]
+                ),
+            )
         check_events(cluster, first, tmp_path / "events.jsonl")
 
         flink.set_faults()

@@ -299,6 +299,7 @@ def test_a_wide_jobs_receivers_take_no_quadratic_work(tmp_path: Path) -> None:
     assert allocated < 4000 * WIDE and sent_to_task_managers < 100 * WIDE
 
 
+@pytest.mark.soak
 def test_a_slow_fetch_is_named_with_neither_a_backlog_nor_a_watermark(tmp_path: Path) -> None:
     build_agent()
     with Cluster(tmp_path / "cluster") as cluster, Flink(tmp_path / "flink", cluster.address) as flink:

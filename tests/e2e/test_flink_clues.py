@@ -1,5 +1,6 @@
 """On a real Flink job, a finding leads to the key, the line and the service."""
 
+import json
 import shutil
 import subprocess
 import time
@@ -10,6 +11,7 @@ from pathlib import Path
 import pytest
 from local_cluster import ROOT, Cluster, Json
 from local_flink import Flink
+from matching import wait_for_event
 from slow_service import SlowService, places_with
 
 pytestmark = pytest.mark.xdist_group("flink-clues")
@@ -54,6 +56,24 @@ def checkout(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Checkout]:
             yield job
 
 
+def test_the_events_have_the_key_the_line_and_the_service(checkout: Checkout) -> None:
+    def shows(wanted: Callable[[Json], object]) -> Json:
+        return wait_for_event(checkout.cluster, "checkout", wanted, since=time.time())
+
+    checkout.flink.set_faults(hot_percent=60)
+    keys = shows(lambda event: (keys := event.get("keys")) and keys["heavy"] and keys["heavy"][0]["records"] > 100)[
+        "keys"
+    ]
+    assert "key" not in keys["heavy"][0]
+    assert places_with("customer-734", checkout.cluster, "checkout", checkout.directory) == set()
+    checkout.flink.set_faults(email_thousands=1000)
+    shows(lambda event: "holdup.jobs.Checkout$Validate.map" + line_of("EMAIL.matcher") in event.get("stack", []))
+    checkout.flink.set_faults()
+    stack = shows(lambda event: event.get("remote") == checkout.services[0].address)["stack"]
+    assert any(frame.endswith(line_of("getInputStream")) for frame in stack)
+
+
+@pytest.mark.soak
 def test_a_hot_key_has_its_share_and_its_text_stays_in_the_job(checkout: Checkout) -> None:
     checkout.flink.set_faults(hot_percent=60)
     verdict = checkout.lasting(lambda verdict: verdict.get("keys") and abs(verdict["keys"][0]["share"] - 0.6) < 0.05)
@@ -63,6 +83,7 @@ def test_a_hot_key_has_its_share_and_its_text_stays_in_the_job(checkout: Checkou
     assert places_with("customer-734", checkout.cluster, "checkout", checkout.directory) == set()
 
 
+@pytest.mark.soak
 def test_the_slow_line_among_three_is_named(checkout: Checkout) -> None:
     checkout.flink.set_faults(email_thousands=1000)
     verdict = checkout.lasting(lambda verdict: "Validate" in verdict.get("line", ""))
@@ -71,6 +92,7 @@ def test_the_slow_line_among_three_is_named(checkout: Checkout) -> None:
     assert verdict["stack"][0].startswith("java.") and verdict["stack"][-1].startswith("java.lang.Thread.run(")
 
 
+@pytest.mark.soak
 @pytest.mark.parametrize("slow", [1, 0])
 def test_the_slow_one_of_two_services_is_named(checkout: Checkout, slow: int) -> None:
     for number, service in enumerate(checkout.services):
@@ -84,6 +106,7 @@ def test_the_slow_one_of_two_services_is_named(checkout: Checkout, slow: int) ->
 
 def test_a_replay_gives_the_same_reports(checkout: Checkout) -> None:
     bundle = checkout.directory / "replayed.bundle"
+    checkout.cluster.wait_for_report("checkout", lambda report: '"profile":' in json.dumps(report), 120)
     assert checkout.cluster.run("export", "--job", "checkout", "--last", "1h", "--out", bundle).returncode == 0
     replayed = checkout.cluster.run("analyze", bundle, "--json").stdout.splitlines()
     published = checkout.cluster.run("reports", "--job", "checkout", "--json").stdout.splitlines()

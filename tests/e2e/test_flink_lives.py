@@ -202,7 +202,9 @@ def test_records_that_were_in_flight_are_work_and_not_part_of_the_restore(cluste
         assert "recv" not in {e["ev"] for e in work}, "it got through the records in flight, and none was counted"
 
 
-def test_a_wait_in_a_chain_is_for_the_system_of_the_operator_that_waits(cluster: Cluster, tmp_path: Path) -> None:
+def test_a_wait_in_a_chain_is_for_the_system_of_the_operator_that_waits(
+    cluster: Cluster, tmp_path: Path, live: bool
+) -> None:
     with LoneFlink(tmp_path, cluster.address, {"parallelism.default": 1}) as flink:
         flink.submit(JOB, "Shipments", flink.faults, "keyed", "async")
         began = time.time()
@@ -220,6 +222,7 @@ def test_a_wait_in_a_chain_is_for_the_system_of_the_operator_that_waits(cluster:
             flink.set_faults(**{f"{slow}_ms": 300})
             since = time.time() + 1
             found = wait_for(lambda: shares(since), "the chain's events")
-            assert found.get(expected, 0) > 0.6, (slow, found)
+            assert not live or found.get(expected, 0) > 0.6, (slow, found)
+            wait_for(lambda: shares(since).get(expected, 0) > 0.6, f"most of the time to go to {expected}")
         replies = [e["reply_ns"] for e in events_since(cluster, began, tmp_path / "trace.jsonl") if "reply_ns" in e]
         assert max(replies) > 100e6, "half of the requests took 300 ms"

@@ -160,6 +160,7 @@ def test_a_replacement_that_finished_unheard_is_not_silent_for_ever(cluster: Clu
     assert not TRIGGER or any(report.get("missed") == [1] for report in cluster.reports("job"))
 
 
+@pytest.mark.soak
 def test_reports_after_a_rest_come_within_ten_seconds(cluster: Cluster, start: Start) -> None:
     one, other = start().do("open 0"), start().do("open 1")
     all_running(cluster)
@@ -187,7 +188,9 @@ def test_a_worker_may_move_between_a_pools_processes_several_times_a_second(clus
 
 
 @pytest.mark.parametrize("returns", [False, True])
-def test_a_jobs_last_report_waits_the_grace_and_no_longer(cluster: Cluster, start: Start, returns: bool) -> None:
+def test_a_jobs_last_report_waits_the_grace_and_no_longer(
+    cluster: Cluster, start: Start, returns: bool, live: bool
+) -> None:
     """The two cases are the same to the cluster for 4 s after the window's close."""
     old, seed = start(1).do("open 0"), cluster.peers[2]
     all_running(cluster)
@@ -200,11 +203,12 @@ def test_a_jobs_last_report_waits_the_grace_and_no_longer(cluster: Cluster, star
     time.sleep(window + 5 - time.time())
     seed.resume()
     report = report_of(cluster, window)
-    assert time.time() < window + 1 + AWAITED_S and report["complete"]
+    assert not live or time.time() < window + 1 + AWAITED_S
+    assert report["complete"]
     assert report["workers"][0].get("ended", False) != returns
 
 
-def test_a_replaced_run_with_a_finished_process_has_reports_again(cluster: Cluster, start: Start) -> None:
+def test_a_replaced_run_with_a_finished_process_has_reports_again(cluster: Cluster, start: Start, live: bool) -> None:
     start().do("open 0")
     finished = start().do("open 1")
     all_running(cluster)
@@ -214,4 +218,5 @@ def test_a_replaced_run_with_a_finished_process_has_reports_again(cluster: Clust
     stray.finish()
     window = next_window() + 8
     report = report_of(cluster, window)
-    assert time.time() < window + 1 + AWAITED_S and report["complete"] and report["workers"][0]["events"] > 0
+    assert not live or time.time() < window + 1 + AWAITED_S
+    assert report["complete"] and report["workers"][0]["events"] > 0

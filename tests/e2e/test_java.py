@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 from local_cluster import ROOT, Cluster, free_ports
+from matching import records_by_worker
 from on_and_off import assert_fails_alike
 
 pytestmark = pytest.mark.xdist_group("java")
@@ -28,10 +29,12 @@ def java(environment: Mapping[str, str], *arguments: object) -> str:
     return subprocess.check_output(command, env=environment, text=True, timeout=300)
 
 
-def test_example_is_diagnosed(shared_cluster: Cluster) -> None:
+def test_example_is_diagnosed(shared_cluster: Cluster, live: bool) -> None:
     java(shared_cluster.environment, ROOT / "examples/Pipeline.java", "pipeline", 8)
-    wanted = {"kind": "slow_worker", "worker": 2, "op": "parse"}
-    shared_cluster.wait_for_report("pipeline", lambda report: wanted.items() <= report["verdict"].items())
+    assert records_by_worker(shared_cluster, "pipeline", "parse")[2] > 0
+    if live:
+        wanted = {"kind": "slow_worker", "worker": 2, "op": "parse"}
+        shared_cluster.wait_for_report("pipeline", lambda report: wanted.items() <= report["verdict"].items())
 
 
 @pytest.mark.parametrize("job", ["clocked", "paced"])

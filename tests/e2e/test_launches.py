@@ -50,7 +50,7 @@ def assert_replays(cluster: Cluster, job: str, directory: Path) -> None:
 
 
 def test_a_second_launch_is_refused_until_the_first_is_gone(
-    shared_cluster: Cluster, launch: Launch, tmp_path: Path
+    shared_cluster: Cluster, launch: Launch, tmp_path: Path, live: bool
 ) -> None:
     first = launch("twice", "--straggler=2")
     shared_cluster.wait_for_report("twice")
@@ -58,9 +58,13 @@ def test_a_second_launch_is_refused_until_the_first_is_gone(
     assert second.stderr and "another launch of this job is running" in second.stderr.readline()
     began = shared_cluster.wait_for_report("twice", refused)["window"]  # some of its threads may start in the next
     report = shared_cluster.wait_for_report(
-        "twice", lambda report: report["window"] > began and "conflicts" not in report and "worker" in report["verdict"]
+        "twice",
+        lambda report: report["window"] > began
+        and "conflicts" not in report
+        and (not live or "worker" in report["verdict"]),
     )
-    assert (refused(report), report["generation"], report["verdict"]["worker"]) == ([0, 1, 2, 3], 1, 2)
+    assert (refused(report), report["generation"]) == ([0, 1, 2, 3], 1)
+    assert not live or report["verdict"]["worker"] == 2
     assert all(f"[{first.pid}]" in worker["process"] for worker in report["workers"])
 
     assert "launched twice" in shared_cluster.run("status").stdout

@@ -44,6 +44,7 @@ class Mpi:
     launcher: Path
     environment: dict[str, str]
     cluster: str
+    attempts: int = 1
 
     def run(self, ranks: int, command: Sequence[object], recorded: bool) -> tuple[int, str, set[str]]:
         """The exit status, the output, and the classes of fatal errors."""
@@ -51,10 +52,10 @@ class Mpi:
         words = list(map(str, [self.launcher, "--oversubscribe", "--bind-to", "none", "-n", ranks, *library, *command]))
         # The launcher, which does not have the library, can crash or hang as it cleans up after a rank's abort.
         # Such a run has lost the status that is to be compared.
-        for _ in range(3):
+        for _ in range(self.attempts):
             if (done := launch(words, self.environment)).returncode >= 0:
                 break
-        assert done.returncode != -signal.SIGKILL, f"the launcher keeps hanging: {done}"
+        assert done.returncode != -signal.SIGKILL or self.attempts == 1, f"the launcher keeps hanging: {done}"
         assert done.returncode != 0 or ("holdup: recording" in done.stderr) == recorded, done.stderr
         return done.returncode, done.stdout, set(re.findall(r"MPI_ERR_[A-Z_]+", done.stderr))
 
@@ -62,7 +63,8 @@ class Mpi:
         plain, recorded = (self.run(2, [ROOT / "build/mpi_errors", *arguments], on) for on in (False, True))
         # Open MPI 5's launcher, which does not have the library, can crash as a rank aborts, and so lose its status.
         statuses = {plain[0], recorded[0]}
-        assert len(statuses) == 1 or (self.launcher.name == "mpirun" and -signal.SIGSEGV in statuses and all(statuses))
+        has_crashed = self.launcher.name == "mpirun" and -signal.SIGSEGV in statuses
+        assert len(statuses) == 1 or (all(statuses) and (has_crashed or (self.attempts == 1 and min(statuses) < 0)))
         # A rank that aborts may be gone before the launcher has printed why.
         assert recorded[1] == plain[1] and (recorded[2] == plain[2] or not recorded[2] or not plain[2])
         return plain[:2]
@@ -92,7 +94,8 @@ def test_errors_are_the_programs_own(mpi: Mpi, handling: str) -> None:
     assert status == 0 and output.count("slow 0, disturbed 0") == len(output.splitlines()) == 80
 
 
-def test_fatal_errors_end_the_program(mpi: Mpi) -> None:
+def test_fatal_errors_end_the_program(mpi: Mpi, live: bool) -> None:
+    mpi.attempts = 3 if live else 1
     for case in ["Recv-late", "Sendrecv-late", "Waitall-early-ignoring-persistent", "Waitany-early-persistent"]:
         status, _ = mpi.compare("fatal", case)
         assert status != 0 or "persistent" in case

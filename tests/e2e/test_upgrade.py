@@ -9,6 +9,8 @@ import pytest
 from local_cluster import BINARY, ROOT, Cluster, Json, Peer, job_path, wait_for
 from test_failures import acknowledged, assert_whole_chain, reports_holding, start_job
 
+pytestmark = pytest.mark.soak
+
 BUILD_PREVIOUS = ROOT / "scripts/build-previous"
 RELEASES = subprocess.check_output([BUILD_PREVIOUS], text=True).split()
 KNEW_NO_PROCESSES = ("12ef6d5", "5e0184b", "5d27c27")

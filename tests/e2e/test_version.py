@@ -13,6 +13,7 @@ def version_of(program: Path) -> list[int]:
     return [int(part) for part in subprocess.check_output([program, "--version"], text=True).split(".")]
 
 
+@pytest.mark.soak
 @pytest.mark.parametrize("release", RELEASES)
 def test_the_version_is_later_than_that_of_a_release_that_it_refuses(release: str) -> None:
     assert version_of(BINARY) > version_of(program_of(release))

@@ -62,6 +62,23 @@ def test_a_wait_for_a_core_in_a_healthy_window_is_excused_only_as_a_lead_beside_
     assert marks.grade(verdicts(THROTTLED) | {106: stranger}, known)["false alarm"] == mistakes
 
 
+def assert_shows_only_its_own_sign(fault: str, folder: Path, known: Json) -> None:
+    (sign, least), shown = SHOWN[fault], signs.measure(folder, known)
+    assert shown[sign][0] > least > shown[sign][1], shown
+    assert all(max(shown[other]) < limit for other, limit in SHOWN.values() if other != sign), shown
+
+
+@pytest.mark.parametrize("fault", SHOWN)
+def test_recorded_faults_are_explained_in_every_window_with_no_mistake(fault: str) -> None:
+    """The fixture below recorded them on quiet cores."""
+    folder = ROOT / "tests/data/incidents" / fault
+    known = json.loads((folder / "truth.json").read_text())
+    assert_shows_only_its_own_sign(fault, folder, known)
+    counts = marks.grade(marks.verdicts_of(folder), known)
+    assert counts["cause"] == counts["restart"] == counts["owed"] > 0, counts
+    assert not any(counts[mistake] for mistake in marks.MISTAKES), counts
+
+
 @dataclass(frozen=True)
 class Benchmark:
     done: subprocess.CompletedProcess[str]
@@ -88,13 +105,12 @@ def benchmark(tmp_path_factory: pytest.TempPathFactory) -> Benchmark:
     return Benchmark(done, out)
 
 
+@pytest.mark.soak
 def test_real_faults_show_their_own_signs_and_are_explained(benchmark: Benchmark) -> None:
     total: Counter[str] = Counter()
-    for fault, (sign, least) in SHOWN.items():
+    for fault in SHOWN:
         folder, known = benchmark.recording(fault)
-        shown = signs.measure(folder, known)
-        assert shown[sign][0] > least > shown[sign][1], shown
-        assert all(max(shown[other]) < limit for other, limit in SHOWN.values() if other != sign), shown
+        assert_shows_only_its_own_sign(fault, folder, known)
         if not dues.disturbed(known):
             counts = marks.grade(marks.verdicts_of(folder), known)
             assert counts["cause"] >= counts["owed"] / 2, counts
@@ -104,11 +120,12 @@ def test_real_faults_show_their_own_signs_and_are_explained(benchmark: Benchmark
 
 
 def skip_if_disturbed(benchmark: Benchmark) -> None:
-    """Other work on the machines' cores would be a second fault, so scripts/test runs this by itself."""
+    """Other work on the machines' cores would be a second fault, so scripts/soak gives this cores of its own."""
     if (taken := max(benchmark.recording(fault)[1]["strangers"] for fault in SHOWN)) > MOST_STRANGERS:
         pytest.skip(f"impossible here: other work took {taken:.0%} of a core")
 
 
+@pytest.mark.soak
 def test_real_faults_are_explained_in_every_window(benchmark: Benchmark) -> None:
     skip_if_disturbed(benchmark)
     for fault in SHOWN:
@@ -117,6 +134,7 @@ def test_real_faults_are_explained_in_every_window(benchmark: Benchmark) -> None
         assert counts["cause"] == counts["restart"] == counts["owed"] > 0, counts
 
 
+@pytest.mark.soak
 def test_real_faults_draw_no_mistake_in_any_window(benchmark: Benchmark) -> None:
     skip_if_disturbed(benchmark)
     for fault in SHOWN:

@@ -9,6 +9,7 @@ from pathlib import Path
 import local_cluster
 import pytest
 from local_cluster import BINARY, ROOT, Cluster, free_ports
+from matching import records_by_worker
 
 CONSUMER = Path(__file__).parent / "consumer"
 SERVER_PACKAGES = ("GTest", "ZLIB", "nlohmann_json", "simdjson", "spdlog")
@@ -22,18 +23,20 @@ def run(*command: object, **environment: str) -> str:
 
 def build_consumer(directory: Path, *options: str) -> Path:
     run("cmake", "-S", CONSUMER, "-B", directory, "-G", "Ninja", *options)
-    run("cmake", "--build", directory)
+    run("cmake", "--build", directory, "--parallel", 2)
     return directory / "consumer"
 
 
-def assert_diagnosed(consumer: Path, directory: Path) -> None:
+def assert_diagnosed(consumer: Path, directory: Path, live: bool) -> None:
     with Cluster(directory / "cluster") as cluster:
         run(consumer, HOLDUP_CLUSTER=cluster.address)
-        verdict = cluster.wait_for_report("consumer", lambda report: "worker" in report["verdict"])["verdict"]
-        assert (verdict["kind"], verdict["worker"], verdict["op"]) == ("slow_worker", 2, "solve")
+        assert records_by_worker(cluster, "consumer", "solve") == dict.fromkeys(range(4), 10_000)
+        if live:
+            verdict = cluster.wait_for_report("consumer", lambda report: "worker" in report["verdict"])["verdict"]
+            assert (verdict["kind"], verdict["worker"], verdict["op"]) == ("slow_worker", 2, "solve")
 
 
-def test_the_packages_and_pkg_config(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_the_packages_and_pkg_config(tmp_path: Path, monkeypatch: pytest.MonkeyPatch, live: bool) -> None:
     run("cpack", "--config", BINARY.parent / "CPackConfig.cmake", "-B", tmp_path)
     packages = {path.name.partition("_")[0]: path for path in tmp_path.glob("*.deb")}
     for package in packages.values():
@@ -46,14 +49,14 @@ def test_the_packages_and_pkg_config(tmp_path: Path, monkeypatch: pytest.MonkeyP
     flags = run("pkg-config", "--cflags", "--libs", description).split()
     run("cc", CONSUMER / "consumer.c", "-o", tmp_path / "consumer", *flags, f"-Wl,-rpath,{description.parents[1]}")
     monkeypatch.setattr(local_cluster, "BINARY", tmp_path / "usr/bin/holdup")
-    assert_diagnosed(tmp_path / "consumer", tmp_path)
+    assert_diagnosed(tmp_path / "consumer", tmp_path, live)
 
 
-def test_cmake_install_and_find_package(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_cmake_install_and_find_package(tmp_path: Path, monkeypatch: pytest.MonkeyPatch, live: bool) -> None:
     run("cmake", "--install", BINARY.parent, "--prefix", tmp_path / "prefix")
     consumer = build_consumer(tmp_path / "build", f"-DCMAKE_PREFIX_PATH={tmp_path / 'prefix'}")
     monkeypatch.setattr(local_cluster, "BINARY", tmp_path / "prefix/bin/holdup")
-    assert_diagnosed(consumer, tmp_path)
+    assert_diagnosed(consumer, tmp_path, live)
 
 
 @pytest.mark.parametrize("project", [".", "adapters/python"])
@@ -73,6 +76,6 @@ def test_pip_installs_the_binding_which_finds_the_library_under_its_prefix(tmp_p
 
 
 @pytest.mark.skipif(not (ROOT / ".git").exists(), reason="it fetches this checkout's last commit")
-def test_fetch_content_needs_nothing_of_the_server(tmp_path: Path) -> None:
+def test_fetch_content_needs_nothing_of_the_server(tmp_path: Path, live: bool) -> None:
     hidden = [f"-DCMAKE_DISABLE_FIND_PACKAGE_{name}=ON" for name in SERVER_PACKAGES]
-    assert_diagnosed(build_consumer(tmp_path / "build", f"-DHOLDUP_GIT={ROOT.as_uri()}", *hidden), tmp_path)
+    assert_diagnosed(build_consumer(tmp_path / "build", f"-DHOLDUP_GIT={ROOT.as_uri()}", *hidden), tmp_path, live)

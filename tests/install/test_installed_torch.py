@@ -8,12 +8,13 @@ import pytest
 from conda_forge import conda
 from local_cluster import BINARY, Cluster, Json
 from local_torch import ADAPTER, TRAIN, Torchrun, on_loopback
+from matching import wait_for_event
 from test_install import run
 
 pytestmark = pytest.mark.xdist_group("torch")
 
 
-def test_it_names_a_slow_loader(tmp_path: Path) -> None:
+def test_it_names_a_slow_loader(tmp_path: Path, live: bool) -> None:
     conda("torch")
     run("cpack", "--config", BINARY.parent / "CPackConfig.cmake", "-D", "CPACK_COMPONENTS_ALL=client", "-B", tmp_path)
     run("dpkg-deb", "--extract", *tmp_path.glob("libholdup_*.deb"), tmp_path)
@@ -28,4 +29,7 @@ def test_it_names_a_slow_loader(tmp_path: Path) -> None:
         cluster.wait_for_report("train", lambda report: "throughput" in report["health"], 180)
         faults.write_text("loader 1")
         onset = time.time()
-        cluster.wait_for_report("train", lambda r: r["window"] > onset and wanted.items() <= r["verdict"].items())
+        waits: Json = {"ev": "wait", "worker": 1, "for": "data loader workers"}
+        wait_for_event(cluster, "train", lambda event: waits.items() <= event.items(), since=onset)
+        if live:
+            cluster.wait_for_report("train", lambda r: r["window"] > onset and wanted.items() <= r["verdict"].items())

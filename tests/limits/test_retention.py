@@ -15,6 +15,7 @@ from collections.abc import Callable
 from pathlib import Path
 from urllib.parse import urlsplit
 
+import pytest
 from local_cluster import BINARY, Cluster, Json, Peer, job_path, wait_for
 from test_upgrade import program_of, switch, wait_healthy
 
@@ -126,6 +127,7 @@ def finished_logs(peer: Peer) -> dict[Path, list[int]]:
     }
 
 
+@pytest.mark.soak
 def test_full_stores_of_the_last_release_open_with_their_holes_and_get_second_copies(tmp_path: Path) -> None:
     def whole_windows() -> set[int]:
         """Those whose events the cluster gives, with their horizons."""
@@ -187,9 +189,11 @@ def test_full_stores_of_the_last_release_open_with_their_holes_and_get_second_co
         assert whole_windows() == kept
 
 
-def test_a_store_that_is_too_small_still_lets_reports_go_on(tmp_path: Path) -> None:
+def test_a_store_that_is_too_small_still_lets_reports_go_on(tmp_path: Path, live: bool) -> None:
     with Cluster(tmp_path / "cluster", options=["--segment-bytes=4MB"]) as cluster:
         cluster.start("synth", "--job=j", "--virtual", "--workers=8", "--rate=113000")
         cluster.wait_for_report("j")
         time.sleep(20)
-        assert time.time() - cluster.reports("j")[-1]["window"] < 12
+        now = time.time()
+        assert not live or now - cluster.reports("j")[-1]["window"] < 12
+        cluster.wait_for_report("j", lambda report: report["window"] > now - 12)

@@ -1,0 +1,1 @@
+from scratch import tmp_path  # noqa: F401 (a fixture)
