@@ -5,6 +5,7 @@ import argparse
 import importlib
 import json
 import os
+import random
 import re
 import shutil
 import subprocess
@@ -28,6 +29,11 @@ def why_skipped(name: str) -> str:
     return why_unavailable() if SCENARIOS[name].setup.hosts else ""
 
 
+def is_for_samples(name: str) -> bool:
+    scenario = SCENARIOS[name]
+    return not (scenario.quick or scenario.alone) and scenario.script.__module__ not in ("soak", "upgrade_faults")
+
+
 def play_apart(name: str, directory: Path, seed: int, timed: bool) -> Json:
     """Plays a scenario in a process of its own, isolated if possible. Only a failure leaves `directory` behind."""
     directory.mkdir(parents=True)
@@ -47,11 +53,16 @@ def main() -> int:
     parser.add_argument("--list", action="store_true")
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 4), help="how many at once")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--sample", type=int, help="only so many, of the short ones that pytest does not play")
+    parser.add_argument("--sample-seed", type=int, default=1, help="which of them")
     parser.add_argument("--untimed", action="store_true", help="do not check how soon reports appear")
     parser.add_argument("--out", type=Path, help="where to work, and to leave failures' recordings and logs")
     parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
     arguments = parser.parse_args()
     names = [name for name in SCENARIOS if re.fullmatch(arguments.pattern, name)]
+    if arguments.sample:
+        names = [name for name in names if is_for_samples(name)]
+        names = random.Random(arguments.sample_seed).sample(names, min(arguments.sample, len(names)))
     if not names:
         parser.error("no scenario has such a name")
     if arguments.list:
