@@ -113,7 +113,7 @@ bool run_boot(const Options& options, const MemoryBudget& memory) {
   store::ReportStore reports(*report_disk, options.reports);
   const FilingAtExit filing(reports);
 
-  wire::Runtime runtime(credentials);
+  wire::Runtime runtime(credentials, wire::Role::peer);
   runtime.listen(options.address, bind_host, memory);
   wire::Router router(runtime.network());
   // With fewer founders than that, the ledger grows once enough peers have joined.

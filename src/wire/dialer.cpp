@@ -52,7 +52,7 @@ class Dialer::Line final : public Connection {
 
   // A look-up is never abandoned, so a slow resolver costs one thread for each address, and still gets through.
   void dial() try {
-    send(kGreetingId, {kGreetingType, dialer_.token_, {Blob(address_), Blob(std::string(kProtocol))}});
+    send(kGreetingId, {kGreetingType, dialer_.token_, {Blob(address_), Blob(dialer_.protocol_)}});
     const Endpoint target = endpoint(address_);
     std::error_code is_name;
     asio::ip::make_address(target.host, is_name);
@@ -162,7 +162,7 @@ class Dialer::Line final : public Connection {
       distrust_ = answer.head.ends_with(kWrongToken);
       return close(answer.head);
     }
-    if (answer.blobs.empty() || answer.blobs.front().view() != kProtocol) {
+    if (answer.blobs.empty() || answer.blobs.front().view() != dialer_.protocol_) {
       refused_ = true;
       return close("it runs an earlier release of holdup: upgrade all peers together");
     }
@@ -216,7 +216,8 @@ class Dialer::Line final : public Connection {
   bool distrust_ = false;              // either side has rejected the other's credentials
 };
 
-Dialer::Dialer(EventLoop& loop, const std::optional<Credentials>& credentials) : loop_(loop) {
+Dialer::Dialer(EventLoop& loop, const std::optional<Credentials>& credentials, Role role)
+    : loop_(loop), protocol_(role == Role::peer ? kProtocol : kJobsProtocol) {
   if (!credentials) return;
   tls_.emplace(calling_tls(*credentials));
   token_ = credentials->peer_token.empty() ? credentials->source_token : credentials->peer_token;

@@ -12,7 +12,7 @@ namespace holdup::wire {
 // another peer than a request is for, so a name that was stale for a moment strands nobody.
 class Dialer {
  public:
-  Dialer(EventLoop& loop, const std::optional<Credentials>& credentials);
+  Dialer(EventLoop& loop, const std::optional<Credentials>& credentials, Role role);
 
   // As Network::call, for a request that is within the limits.
   void call(const Address& to, Frame request, Nanos timeout, Network::Respond respond);
@@ -33,6 +33,7 @@ class Dialer {
   void note_rebuff(const Address& from, std::string reason, Nanos longest_pause);
 
   EventLoop& loop_;
+  std::string protocol_;
   std::optional<asio::ssl::context> tls_;
   TlsStream::Ticket ticket_;  // from one peer, and good at all
   std::string token_;

@@ -9,7 +9,7 @@
 //
 // The side that connected sends requests, and the other answers each with a frame of the same id, in any order. The
 // first request, id 0, is the greeting: its head is the caller's token, and its blobs are the address that it dialled
-// and its protocol. The answer's head is the peer's own address, and its blob the peer's protocol. Nothing else is sent
+// and its protocol. The answer's head is the peer's own address, and its blob the same protocol. Nothing else is sent
 // until the greeting is answered.
 #pragma once
 
@@ -21,8 +21,10 @@
 namespace holdup::wire {
 
 inline constexpr std::uint16_t kWireVersion = 1;
-// The messages that go in frames. Two programs talk only if they have the same.
-inline constexpr std::string_view kProtocol = "4";
+// The messages that peers send to each other. Two peers talk only if they have the same.
+inline constexpr std::string_view kProtocol = "5";
+// The messages of source_protocol.hpp. Every later peer must accept this, so that no upgrade restarts a job.
+inline constexpr std::string_view kJobsProtocol = "jobs-1";
 inline constexpr std::array<char, 4> kFrameMagic{'\xB7', 'H', 'U', 'P'};
 inline constexpr std::uint64_t kGreetingId = 0;
 inline constexpr std::uint8_t kGreetingType = 255;

@@ -23,9 +23,8 @@ constexpr std::size_t kIdleSessionBytes = 24 * kKiB;  // with TLS, and its socke
 constexpr int kMaxStalledSweeps = 10;  // counted rather than timed, so that a pause of this process drops nobody
 constexpr Nanos kAcceptRetry = 100 * kMillisecond;
 constexpr const char* kOtherRelease =
-    "it is of another release of holdup: give each job the cluster's own library or jar and restart it, and upgrade "
-    "all "
-    "peers together";
+    "it is of another release of holdup: upgrade all peers together, and restart a job from before 0.6 with the "
+    "cluster's own library or jar";
 
 // Raises the limit on open files, and leaves a quarter of it to the rest of the process.
 std::size_t session_limit(std::size_t memory_bytes) {
@@ -74,8 +73,6 @@ class Listener::Session final : public Connection {
       return true;
     }
     const bool from_source = role_ == Role::source || header.type <= kLastSourceType;
-    // Without credentials, a source shows itself only by what it asks.
-    if (!std::exchange(has_asked_, true) && from_source && role_ != Role::source) require_place_for_source();
     if (!is_for_any_peer(header.type) && dialled_ != listener_.self_) {
       const std::string self = "the address of this peer is " + listener_.self_;
       listener_.note_stranger(host_, "it called " + dialled_ + ", and " + self);
@@ -118,13 +115,15 @@ class Listener::Session final : public Connection {
       }
       role_ = Role::source;
     }
+    const std::string protocol(greeting.blobs.size() < 2 ? "" : greeting.blobs[1].view());
+    if (protocol == kJobsProtocol) role_ = Role::source;
     if (role_ == Role::source) require_place_for_source();
-    if (greeting.blobs.size() < 2 || greeting.blobs[1].view() != kProtocol) {
+    if (protocol != kJobsProtocol && protocol != kProtocol) {
       listener_.note_stranger(host_, kOtherRelease);
       throw Error(kOtherRelease);
     }
     endpoint(dialled_ = greeting.blobs.front().view());
-    send(kGreetingId, {kGreetingType, listener_.self_, {Blob(std::string(kProtocol))}});
+    send(kGreetingId, {kGreetingType, listener_.self_, {Blob(protocol)}});
     set_greeted();
   }
 
@@ -189,7 +188,6 @@ class Listener::Session final : public Connection {
   std::string host_;
   Address dialled_;
   Role role_ = Role::peer;  // has no effect until greeted
-  bool has_asked_ = false;
   Charge arriving_;
   std::size_t charged_bytes_ = 0;
   int stalled_sweeps_ = 0;

@@ -13,7 +13,7 @@ namespace holdup::wire {
 // HOST:PORT. A peer's advertised address is also its identity. The host is resolved at each connection.
 using Address = std::string;
 
-// What a caller's credential allows. On loopback without credentials, every caller is a peer.
+// What a caller may ask. A peer greets in the peers' protocol and, if the cluster has credentials, shows their token.
 enum class Role : std::uint8_t { source, peer };
 
 inline constexpr std::uint8_t kFailureType = 0;  // a reply whose head says, in words, why there is no real one

@@ -8,7 +8,7 @@
 namespace holdup::wire {
 
 struct Runtime::Impl final : Network {
-  explicit Impl(std::optional<Credentials> given) : credentials(std::move(given)), dialer(loop, credentials) {}
+  Impl(std::optional<Credentials> given, Role role) : credentials(std::move(given)), dialer(loop, credentials, role) {}
 
   void call(const Address& to, Frame request, Nanos timeout, Respond respond) override {
     if (std::string why = oversize(request); !why.empty()) {
@@ -42,7 +42,8 @@ struct Runtime::Impl final : Network {
   Address self;
 };
 
-Runtime::Runtime(std::optional<Credentials> credentials) : impl_(std::make_unique<Impl>(std::move(credentials))) {}
+Runtime::Runtime(std::optional<Credentials> credentials, Role role)
+    : impl_(std::make_unique<Impl>(std::move(credentials), role)) {}
 Runtime::~Runtime() = default;
 
 Loop& Runtime::loop() { return impl_->loop; }

@@ -27,8 +27,8 @@ class Runtime {
     std::vector<Stranger> strangers;  // the last few, latest last
   };
 
-  // Throws Error if the credentials' files cannot be used.
-  explicit Runtime(std::optional<Credentials> credentials);
+  // It greets in the protocol of its `role`. Throws Error if the credentials' files cannot be used.
+  explicit Runtime(std::optional<Credentials> credentials, Role role = Role::source);
   ~Runtime();  // waits for neither DNS nor a peer
 
   Loop& loop();

@@ -3,6 +3,11 @@
 // It says hello through any peer, keeps asking peers for the time and the spans, and puts each segment and watermark
 // to its slice's holders. Either is acknowledged once a quorum of them has answered `stored`. statement.hpp says
 // what hellos, watermarks and goodbyes mean.
+//
+// A job keeps its library through every upgrade of the peers. So these messages, the statements, the spans and the way
+// in which a span places a job never change: a field keeps its position and its meaning, and new fields go at the end,
+// with a default that means what their absence did. A library that can do something new says so in a new field, and
+// peers rely on it only then. A status that a library does not know means "not now".
 #pragma once
 
 #include <array>

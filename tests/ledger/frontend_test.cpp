@@ -49,7 +49,7 @@ class LargeMember : public testing::Test {
   }
 
   std::atomic<int> page_ = 0;
-  wire::Runtime runtime_{std::nullopt};
+  wire::Runtime runtime_{std::nullopt, wire::Role::peer};
   EtcdThreads etcd_{runtime_.loop(), std::make_unique<FakeEtcd>(std::bind_front(&LargeMember::answer, this))};
 
  protected:

@@ -50,7 +50,8 @@ bool eventually(const std::function<bool()>& condition) {
   return true;
 }
 
-Peer::Peer(const ServiceOptions& options) : runtime_(options.credentials), router_(runtime_.network()) {
+Peer::Peer(const ServiceOptions& options)
+    : runtime_(options.credentials, wire::Role::peer), router_(runtime_.network()) {
   runtime_.listen(options.self, options.bind_host);
   service_ = Service::start(options, runtime_.loop(), runtime_.network(), router_);
   thread_ = std::jthread([this] { runtime_.run(); });

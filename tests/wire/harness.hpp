@@ -82,8 +82,8 @@ class Process {
  public:
   // Listens if it is given a handler.
   explicit Process(Network::Handler handler = nullptr, std::optional<Credentials> credentials = std::nullopt,
-                   Address at = free_address(), const MemoryBudget& memory = {})
-      : address(std::move(at)), runtime_(std::move(credentials)) {
+                   Address at = free_address(), const MemoryBudget& memory = {}, Role role = Role::peer)
+      : address(std::move(at)), runtime_(std::move(credentials), role) {
     if (handler) {
       runtime_.listen(address, "", memory);
       runtime_.network().serve(std::move(handler));

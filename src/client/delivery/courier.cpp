@@ -186,7 +186,7 @@ void Courier::on_hello(const wire::Hello::Reply& reply, WindowId stated) {
     turned_away_ = true;
     return note_refusal(reply.reason);
   }
-  if (reply.status == wire::HelloStatus::retry) {
+  if (reply.status != wire::HelloStatus::filed) {
     if (turned_away_ || idle()) return;
     if (reply.over_limit) return note_refusal(reply.reason);
     problem_ = reply.reason;
