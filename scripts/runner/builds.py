@@ -16,7 +16,7 @@ OPTIONS: dict[str, list[str]] = {
     "build-by-file": ["-DCMAKE_UNITY_BUILD=OFF"],
 }
 # A test's priority is its length in seconds. Builds come before all tests, and first the one that most tests wait for.
-PRIORITIES = {"programs": 9000, "build-asan": 8000, "build": 7000}
+PRIORITIES = {"the library": 9500, "programs": 9000, "build-asan": 8000, "build": 7000}
 OTHER_PRIORITY = 6000
 FOR_REAL_PROCESSES = "e2e incidents package image java flink mpi-jobs mpi-others".split()  # purposes of packages
 # All that the Python tests run, by directory.
@@ -41,7 +41,12 @@ async def build(runner: Runner, directory: str, *targets: str, name: str = "") -
     await runner.step(f"make {name}", command, PRIORITIES.get(name, OTHER_PRIORITY))
 
 
+async def library(runner: Runner) -> None:
+    await build(runner, "build", "holdup_shared", name="the library")
+
+
 async def programs(runner: Runner) -> None:
+    await library(runner)
     await build(runner, "build", *(f"{directory}/all" for directory in PROGRAMS), "mpi_programs", name="programs")
 
 
@@ -57,15 +62,18 @@ async def engines(runner: Runner) -> None:
         await asyncio.gather(*(runner.step(f"install {name}", ["scripts/install-engine", name]) for name in names))
 
 
-async def for_real_processes(runner: Runner) -> dict[str, str]:
-    """All that tests could not fetch from their own networks. Returns the setting that keeps them from building."""
-    await asyncio.gather(engines(runner), programs(runner))
-    jars = (
+async def jars(runner: Runner) -> list[str]:
+    await asyncio.gather(engines(runner), library(runner))
+    names = (
         ["java", "flink", "spark"]
         if shutil.which("micromamba")
-        else ["java", *["flink"] * ("FLINK_HOME" in os.environ)]
+        else ["java"] + ["flink"] * ("FLINK_HOME" in os.environ)
     )
-    await asyncio.gather(
-        *(runner.step(f"make the jar for {jar}", [f"adapters/{jar}/build"], idle=False) for jar in jars)
-    )
-    return {"HOLDUP_BUILT": " ".join(["holdup", "mpi", *jars])}
+    await asyncio.gather(*(runner.step(f"make the jar for {name}", [f"adapters/{name}/build"]) for name in names))
+    return names
+
+
+async def for_real_processes(runner: Runner) -> dict[str, str]:
+    """All that tests could not fetch from their own networks. Returns the setting that keeps them from building."""
+    names, _ = await asyncio.gather(jars(runner), programs(runner))
+    return {"HOLDUP_BUILT": " ".join(["holdup", "mpi", *names])}

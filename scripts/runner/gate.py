@@ -16,7 +16,7 @@ from results import LATEST, ROOT, read_table
 from runner import IDLE, Runner, regex
 
 FAULTS = "tests/faults/test_faults.py"
-FAULT_PRIORITY, FAULT_CORES = 10_000, 1.5
+FAULT_PRIORITY, FAULT_CORES = 10_000, 1
 LINT_PRIORITY = "100"
 
 
@@ -133,6 +133,7 @@ def main() -> int:
     print(f"== {' '.join(stages)}: with {arguments.jobs} jobs, about {minutes} minutes from a clean clone", flush=True)
     builds.install_packages(*(purpose for stage in stages for purpose in PACKAGES.get(stage, ["e2e"])))
     runner = Runner(arguments.jobs, wanted, reuses_passes=not arguments.all)
+    runner.environment["HOLDUP_TEST_UNTIMED"] = "1"
     runner.execute(lambda: asyncio.gather(*(runner.stage(stage, STAGES[stage]) for stage in dict.fromkeys(stages))))
     if arguments.save_lengths:
         lengths.save(drops_others=arguments.all and not (arguments.stages or arguments.k.pattern or arguments.failed))

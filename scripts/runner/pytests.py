@@ -14,6 +14,7 @@ from runner import LEAST_CORES, Done, Runner, StepFailed, own_network
 
 PYTEST = [sys.executable, *"-m pytest -p scripts.runner.pytest_plugin -p no:cacheprovider -q -ra --tb=short".split()]
 BATCH_S = 40  # longer batches start fewer clusters, and shorter ones leave less of the machine idle at the end
+OWN_SETUP_S = 3  # a longer setup is of a fixture that the whole batch shares
 numbers = itertools.count()
 
 
@@ -71,17 +72,20 @@ async def run_batch(
         worst = min(known, key=lambda each: ["failed", "skipped", "passed"].index(each.result))
         outcomes.append(worst._replace(seconds=sum(each.seconds for each in known)))
         if worst.result == "passed" and "HOLDUP_BIN" not in settings:
-            lengths.note(test, lengths.Length(outcomes[-1].seconds, done.cpu_s / done.seconds))
+            setup_s, *others_s = (each.seconds for each in known)
+            own_s = min(setup_s, OWN_SETUP_S) + sum(others_s)
+            lengths.note(test, lengths.Length(own_s, done.cpu_s / done.seconds))
     if done.status and not any(each.result == "failed" for each in outcomes):
         outcomes = [each._replace(result="failed") for each in outcomes]  # as for a sanitizer's report
     runner.record(outcomes, done)
 
 
 async def run(runner: Runner, stage: str, tests: list[str], settings: Mapping[str, str], suite: str = "gate") -> None:
-    """The longest batches go first."""
+    """The longest batches go first. Those that keep several cores busy also take long to set up."""
 
     async def take_turn(batch: list[str]) -> None:
-        async with runner.real_time.take(*length_of(batch)):
+        seconds, cores = length_of(batch)
+        async with runner.real_time.take(seconds * max(1, cores), cores):
             await run_batch(runner, stage, batch, suite, settings)
 
     await asyncio.gather(*map(take_turn, batches_of(tests)))

@@ -27,7 +27,7 @@ from results import ROOT, Outcome, Results, Usage
 HERE = Path(__file__).resolve().parent
 IDLE = ["chrt", "--idle", "0"]
 HUNG_S = 1800
-REAL_TIME_SHARE = 0.75
+REAL_TIME_SHARE = 0.85
 LEAST_CORES = 0.4  # for a test that hardly computes, so that the memory and the disk are bounded too
 SHOWN_LINES = 150
 
@@ -135,12 +135,12 @@ class Runner:
         self.record([Outcome(stage, name, "", "failed" if done.status else "passed", done.seconds)], done)
         return done
 
-    def step(self, name: str, command: Sequence[object], priority: float = 0, idle: bool = True) -> Awaitable[None]:
+    def step(self, name: str, command: Sequence[object], priority: float = 0) -> Awaitable[None]:
         """Runs once, however many stages need it. `priority` is that of its compilers. Raises StepFailed."""
 
         async def take() -> None:
             settings = {"HOLDUP_SLOT_PRIORITY": str(priority)}
-            done = await self.run("build", name, [*IDLE * idle, *command], settings, None)
+            done = await self.run("build", name, [*IDLE, *command], settings, None)
             if done.status:
                 print(done.output()[-20_000:], f"== FAILED to {name}", sep="\n", flush=True)
                 raise StepFailed(f"could not {name}: {done.log.relative_to(ROOT)}")

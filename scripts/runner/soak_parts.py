@@ -100,6 +100,12 @@ async def live(runner: Runner, size: Size) -> None:
     await asyncio.gather(*(work_through(cores()[group * LIVE_CORES :][:LIVE_CORES]) for group in range(groups)))
 
 
+async def timed(runner: Runner, _: Size) -> None:
+    """The GoogleTest programs that use real clocks, with the limits on time that scripts/test leaves out."""
+    await builds.build(runner, "build", "threaded_tests", name="threaded tests")
+    await ctests.run(runner, "timed", "build", ctests.is_threaded)
+
+
 async def faults(runner: Runner, size: Size) -> None:
     await builds.programs(runner)
     command = [sys.executable, "tests/faults/run_faults.py", *size.scenarios]
@@ -133,6 +139,7 @@ PARTS = {
     "tsan": Part(tsan, 1, wants_quiet=False, is_in_short=False),
     "files": Part(files, 1, wants_quiet=False, is_in_short=False),
     "fuzz": Part(fuzz, 1, wants_quiet=False, is_in_short=False),
+    "timed": Part(timed, 1, wants_quiet=True, is_in_short=False),
     "live": Part(live, 0.95, wants_quiet=True, is_in_short=True),
     "faults": Part(faults, 1, wants_quiet=True, is_in_short=True),
     "drills": Part(drills, 1, wants_quiet=True, is_in_short=False),

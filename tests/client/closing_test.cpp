@@ -4,6 +4,7 @@
 #include <latch>
 
 #include "base/fork_gate.hpp"
+#include "base/live.hpp"
 #include "client/local_peers.hpp"
 #include "client/process/job.hpp"
 
@@ -30,7 +31,9 @@ TEST_F(Closing, TakesNoLongerThanItIsTold) {
     fork_gate::open_in_parent();
     EXPECT_TRUE(eventually([&] { return memory.expired(); }));
   }
-  EXPECT_LT(quickest, std::chrono::milliseconds(200));
+  if (asserts_real_times()) {
+    EXPECT_LT(quickest, std::chrono::milliseconds(200));
+  }
 }
 
 TEST_F(Closing, AWorkerThatAnExceptionDestroysDoesNotEnd) {

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "base/fork_gate.hpp"
+#include "base/live.hpp"
 #include "client/process/job.hpp"
 #include "client/program_fixture.hpp"
 #include "wire/event_loop.hpp"
@@ -311,7 +312,9 @@ TEST(ForkGate, AForkDoesNotWaitForANameServer) {
     answer.set_value();
     EXPECT_EQ(status_of(child), 0);
   }
-  EXPECT_LT(quickest, std::chrono::milliseconds(250));
+  if (asserts_real_times()) {
+    EXPECT_LT(quickest, std::chrono::milliseconds(250));
+  }
 }
 
 }  // namespace
