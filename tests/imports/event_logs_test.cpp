@@ -51,6 +51,48 @@ TEST(EventLogs, AColdStartOnePauseAndUnevenTasksAccuseNobody) {
               IsEmpty());
 }
 
+TEST(EventLogs, TasksThatMissTheCacheAreNotComparedWithThoseThatHit) {
+  EXPECT_THAT(named_in(with_fault(1, 300,
+                                  [](Task& task) {
+                                    const bool misses = task.executor == 1 && task.partition > 12;
+                                    task.length = misses ? 2000 : 100;
+                                    task.locality = misses ? "RACK_LOCAL" : "PROCESS_LOCAL";
+                                  })),
+              IsEmpty());
+}
+
+TEST(EventLogs, AnExecutorIsNotSlowWhileTheOthersAreAsSlow) {
+  EXPECT_THAT(named_in(with_fault(1, 200, [](Task& task) { task.length = task.partition < 170 ? 6 : 2000; })),
+              IsEmpty());
+}
+
+TEST(EventLogs, AStageThatLeavesMostSlotsIdleHasTooFewTasks) {
+  const auto lasts = [](Task& task) { task.length = 30'000; };
+  const Imported narrow = import_bytes(SparkJob().run(1, 12).run(1, 2, lasts).end());
+  ASSERT_THAT(named_in(narrow), ElementsAre("slow_operator 1 stage sum at etl.py:3"));
+  EXPECT_THAT(narrow.summary.findings[0].text, HasSubstr("too few tasks: 2 for 6 slots"));
+  EXPECT_NEAR(narrow.summary.findings[0].lost, 20 * kSecond, kSecond);
+  EXPECT_THAT(named_in(import_bytes(SparkJob().run(1, 12).run(1, 6, lasts).end())), IsEmpty());
+  EXPECT_THAT(named_in(import_bytes(SparkJob().run(1, 60, lasts).run(1, 2, lasts).end())), IsEmpty());
+}
+
+TEST(EventLogs, TheFilesThatDatabricksRollsAreOneLog) {
+  const std::string log = SparkJob().run(2, 6).end();
+  const std::size_t rolled = log.find('\n', log.find("JobEnd")) + 1;
+  const auto part = [](int number, const std::string& events) {
+    return fmt::format(R"({{"Event":"DBCEventLoggingListenerMetadata","Rollover Number":{},"SparkContext Id":39}}{})",
+                       number, "\n" + events);
+  };
+  const auto summary = [&](int last) {
+    return import_named({{"eventlog-2022-01-14--17-00", part(0, log.substr(0, rolled))},
+                         {"eventlog", part(last, log.substr(rolled))}})
+        .summary;
+  };
+  EXPECT_EQ(summary(1).title, import_bytes(log).summary.title);
+  EXPECT_THAT(summary(1).warnings, IsEmpty());
+  EXPECT_THAT(summary(2).warnings, ElementsAre(HasSubstr("lacks the file before")));
+}
+
 TEST(EventLogs, AnExecutorThatFailsItsTasksIsNamed) {
   EXPECT_THAT(named_in(with_fault(
                   1, 30, [](Task& task) { task.reason = task.executor == 0 ? "ExceptionFailure" : "Success"; })),

@@ -20,6 +20,7 @@ class GpuJob {
   void hide_labels() { has_labels_ = false; }
 
   void load(int rank, std::int64_t length) { on_host(ranks_[rank], "enumerate(DataLoader)#__next__", length); }
+  void script(int rank, std::int64_t length) { on_host(ranks_[rank], "aten::item", length); }
   void forward(int rank, std::int64_t length) { compute(ranks_[rank], "aten::mm", length); }
   void backward(int rank, std::int64_t length) { compute(ranks_[rank], "autograd::engine::evaluate_function", length); }
 

@@ -63,6 +63,24 @@ TEST(Profiles, RanksThatAreSlowInTurnOrTogetherGetNoAllClear) {
   EXPECT_THAT(conclusion([](int, int) { return false; }), HasSubstr("No rank holds"));
 }
 
+TEST(Profiles, AGpuThatMostlyIdlesIsHeldUpByItsHost) {
+  const auto with_launches_every = [](std::int64_t gap) {
+    GpuJob job(2);
+    for (int step = 0; step < 3; ++step, job.end_step()) {
+      for (int kernel = 0; kernel < 40; ++kernel) {
+        job.script(kernel % 2, gap);
+        job.forward(kernel % 2, 1000);
+      }
+      job.all_reduce("0", {0, 1});
+    }
+    return import_named(job.files());
+  };
+  const Imported starved = with_launches_every(4000);
+  ASSERT_THAT(named_in(starved), ElementsAre("slow_operator host"));
+  EXPECT_THAT(starved.summary.findings[0].text, HasSubstr("nothing to run for 7"));
+  EXPECT_THAT(named_in(with_launches_every(500)), IsEmpty());
+}
+
 TEST(Profiles, TheKernelsOfRcclAreCollectivesHoweverTheyAreSpelt) {
   std::map<std::string, std::string> files = in_subgroups(GpuJob(4), 3).files();
   for (auto& [name, text] : files) {

@@ -17,6 +17,7 @@ class SparkJob {
     int stage = 0, partition = 0, executor = 0;
     std::int64_t length = 400, records = 1000, collecting = 0, fetching = 0;
     const char* reason = "Success";
+    const char* locality = "PROCESS_LOCAL";
   };
   using Fault = std::function<void(Task&)>;
 
@@ -70,10 +71,11 @@ class SparkJob {
   void add_task(const Task& task, std::int64_t launch) {
     add("TaskEnd",
         fmt::format(R"("Stage ID":{},"Task End Reason":{{"Reason":"{}"}},"Task Info":{{"Task ID":{},"Index":{},)"
-                    R"("Executor ID":"{}","Launch Time":{},"Finish Time":{}}},"Task Metrics":{{"JVM GC Time":{},)"
+                    R"("Executor ID":"{}","Launch Time":{},"Finish Time":{},"Locality":"{}"}},)"
+                    R"("Task Metrics":{{"JVM GC Time":{},"Input Metrics":{{"Bytes Read":1}},)"
                     R"("Shuffle Read Metrics":{{"Total Records Read":{},"Fetch Wait Time":{}}}}})",
                     task.stage, task.reason, tasks_++, task.partition, task.executor, launch, launch + task.length,
-                    task.collecting, task.records, task.fetching));
+                    task.locality, task.collecting, task.records, task.fetching));
   }
 
   void add(const char* event, const std::string& fields) {

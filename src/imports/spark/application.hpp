@@ -12,7 +12,8 @@ namespace holdup::imports::spark {
 
 struct Executor {
   std::string id, host;
-  int slots = 0;      // how many tasks it runs at once; 0 if the log does not say
+  int slots = 0;  // how many tasks it runs at once; 0 if the log does not say
+  Nanos added = 0;
   Nanos removed = 0;  // 0 if it stayed
   bool is_lost = false;
   std::string reason;  // for its removal
@@ -34,6 +35,7 @@ struct Task {
   std::uint32_t stage = 0, executor = 0;  // indices
   int partition = 0;
   Outcome outcome = Outcome::done;
+  bool is_displaced = false;  // its input was outside its executor, as after a miss in the cache
   std::array<std::int64_t, kSizes> sizes{};
   std::int64_t spilled_bytes = 0;
   Nanos collecting = 0, fetching = 0;  // garbage, and shuffle blocks

@@ -10,6 +10,7 @@
 #include "imports/spark/log_summary.hpp"
 #include "imports/spark/task_events.hpp"
 #include "imports/words.hpp"
+#include "traces/foreign_formats.hpp"
 
 namespace holdup::imports::spark {
 namespace {
@@ -41,6 +42,21 @@ std::string log_of(const std::filesystem::path& file) {
   return folder.filename() == "eventlog_v2_" + app ? folder : folder / ("events_*_" + app);
 }
 
+// Databricks names a rolling log's files by the hour, and begins each with its application and its number, from 0.
+std::pair<std::string, int> log_and_part_of(const File& file) {
+  traces::Input input = file.open();
+  Decompressor bytes(input);
+  const std::string_view head = bytes.head(traces::kFormatHeadBytes);
+  std::string line(head.substr(0, head.find('\n')));
+  simdjson::dom::parser parser;
+  const JsonValue first = parse_json(parser, line);
+  const std::optional<std::int64_t> context = first["SparkContext Id"].as<std::int64_t>();
+  if (!context || first["Rollover Number"].id() < 0) return {log_of(file.path), part_number(file.path)};
+  return {
+      fmt::format("{} (context {})", std::filesystem::path(file.path).replace_filename("eventlog*").string(), *context),
+      static_cast<int>(first["Rollover Number"].amount(INT32_MAX - 1)) + 1};
+}
+
 Attempt read_attempt(const std::string& path, const std::map<int, const File*>& parts) {
   Attempt attempt{path};
   LogReader reader;
@@ -51,7 +67,9 @@ Attempt read_attempt(const std::string& path, const std::map<int, const File*>& 
       reader = {};
       attempt.warnings = {"The history server has compacted this log, so the jobs that had ended by then are gone."};
     } else if (number > expected) {
-      attempt.warnings.push_back(fmt::format("The rolling log lacks its file events_{}_*.", expected));
+      attempt.warnings.push_back(part_number(file->path) > 0
+                                     ? fmt::format("The rolling log lacks its file events_{}_*.", expected)
+                                     : fmt::format("The rolling log lacks the file before {}.", file->path));
     }
     expected = std::int64_t{number} + 1;
     traces::Input input = file->open();
@@ -91,7 +109,8 @@ Imported import_attempt(Attempt attempt) {
 Imported import_logs(const std::string& place, const std::vector<File>& files) {
   std::map<std::string, std::map<int, const File*>> logs;
   for (const File& file : files) {
-    logs[log_of(file.path)][part_number(file.path)] = &file;
+    const auto [log, part] = log_and_part_of(file);
+    logs[log][part] = &file;
   }
   std::optional<Attempt> latest;
   std::map<Nanos, std::string> paths;  // copies of an attempt have one start

@@ -1,6 +1,7 @@
 #include "imports/spark/executors.hpp"
 
 #include <cmath>
+#include <map>
 #include <set>
 #include <span>
 
@@ -80,8 +81,8 @@ class ExecutorJudge {
       spilled += task.spilled_bytes;
     }
     const double lost = excess / slots();
-    if (partitions.size() < 2 || lower_median(factors) < kSlowSpell || lost < kLeastSpellLoss ||
-        lost < kLeastSpellShare * norms_.busy)
+    if (partitions.size() < 2 || lost < kLeastSpellLoss || lost < kLeastSpellShare * norms_.busy ||
+        lower_median(factors) < kSlowSpell * slowness_elsewhere(spell))
       return {};
     std::string text = fmt::format(
         "is slow: {} took {} as long there as like tasks did on other executors, from {} to {} into the log.",
@@ -112,6 +113,20 @@ class ExecutorJudge {
     if (expected == 0 || (task.outcome == Task::Outcome::killed && task.length() < kSlowTask * expected)) return 0;
     return std::clamp(std::log2(part_of(task.length() + 1, expected) / kSlowTask), -1.0, 1.0) *
            std::min(1.0, part_of(task.length(), kTellingTask));
+  }
+
+  // How many times what they should the median other executor's tasks took meanwhile, and 1 at least.
+  double slowness_elsewhere(Tasks spell) const {
+    std::map<std::uint32_t, std::vector<double>> factors;
+    for (std::size_t index = spell.front(); index < spell.back(); ++index) {
+      const Task& task = app_.tasks[index];
+      if (&app_.executors[task.executor] != &executor_ && norms_.expected[index] > 0)
+        factors[task.executor].push_back(part_of(task.length(), norms_.expected[index]));
+    }
+    std::vector<double> medians;
+    medians.reserve(factors.size());
+    for (auto& [executor, own] : factors) medians.push_back(lower_median(std::move(own)));
+    return medians.empty() ? 1 : std::max(1.0, lower_median(std::move(medians)));
   }
 
   // The run of tasks with the most evidence, if that is more than one pause could give by delaying each slot's task.

@@ -123,6 +123,7 @@ void LogReader::end_application(const JsonValue& event) { app_.has_ended = time_
 void LogReader::add_executor(const JsonValue& event) {
   Executor& executor = app_.executors[executor_of(event)];
   executor.host = segment::clean_name(event["Executor Info"]["Host"].text());
+  executor.added = event["Timestamp"].amount(traces::kLatestTime / kMillisecond) * kMillisecond;
   executor.slots = event["Executor Info"]["Total Cores"].amount(INT32_MAX) / std::max(task_cpus_, 1);
 }
 
@@ -179,6 +180,8 @@ void LogReader::end_task(const JsonValue& event) {
   if (task.launch == 0 || reason == "Resubmitted") return;
   task.finish = std::max(task.launch, time_of(info["Finish Time"]));
   task.outcome = outcome_of(reason);
+  task.is_displaced =
+      info["Locality"].text() != "PROCESS_LOCAL" && metrics["Input Metrics"]["Bytes Read"].amount(1) > 0;
   const JsonValue input = metrics["Input Metrics"], shuffle = metrics["Shuffle Read Metrics"];
   const auto sum = [](const auto&... values) { return (values.amount(kMaxSize) + ...); };
   task.sizes[kRecordsRead] = sum(input["Records Read"], shuffle["Total Records Read"]);

@@ -2,6 +2,7 @@
 
 #include "base/median.hpp"
 #include "imports/spark/executors.hpp"
+#include "imports/spark/narrow_stages.hpp"
 #include "imports/spark/partitions.hpp"
 #include "imports/words.hpp"
 
@@ -78,6 +79,7 @@ Summary summarize(const Application& app) {
                   counted(app.executors.size(), "executor"));
   summary.all_clear = "No executor and no partition holds the application up.";
   judge_partitions(app, norms, judge_executors(app, norms, summary), summary);
+  judge_narrow_stages(app, norms, summary);
   note_outcomes(app, summary.notes);
   note_totals(app, norms, summary.notes);
   std::ranges::stable_sort(summary.findings, std::greater(), &Summary::Finding::lost);

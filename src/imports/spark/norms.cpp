@@ -62,11 +62,11 @@ Norms::Norms(const Application& app) : by_stage(app.stages.size()), expected(app
     same = std::min(same, middle);
   }
   for (const std::vector<std::size_t>& tasks : by_stage) {
-    std::map<std::pair<Warmth, bool>, ByExecutor> classes;
+    std::map<std::tuple<Warmth, bool, bool>, ByExecutor> classes;
     std::vector<std::int64_t> records;
     for (const std::size_t index : tasks) {
       const Task& task = app.tasks[index];
-      classes[{warmth[index], task.sizes[kRecordsRead] > 0}][task.executor].push_back(index);
+      classes[{warmth[index], task.sizes[kRecordsRead] > 0, task.is_displaced}][task.executor].push_back(index);
       records.push_back(task.sizes[kRecordsRead]);
     }
     usual_records.push_back(records.empty() ? 0 : lower_median(std::move(records)));

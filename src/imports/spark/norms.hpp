@@ -1,7 +1,8 @@
 // What each task should have taken, by the other tasks of its stage.
 //
 // An executor's first tasks load classes, and its first of each stage compile code and fetch broadcasts. So a task is
-// compared only with tasks that began as cold as it did.
+// compared only with tasks that began as cold as it did. Nor is one that found its input in its executor's cache
+// compared with one that had to read it.
 #pragma once
 
 #include "imports/spark/application.hpp"

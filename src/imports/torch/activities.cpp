@@ -178,6 +178,12 @@ void make_timeline(Activities activities, Span extent, Profile& profile) {
   const std::vector<Span> gaps =
       profile.on_device ? device_gaps(activities.kernels, extent) : host_gaps(activities.operators, extent);
   for (Call& call : profile.calls) call.idle = longest_gap_in(call, gaps);
+  if (!activities.kernels.empty()) {
+    std::vector<Activities::Kernel> all = activities.kernels;
+    for (const Call& call : profile.calls) all.push_back({{call.from, call.to}});
+    sort_by_start(all);
+    profile.device_idle = device_gaps(all, extent);
+  }
 
   profile.whole = extent;
   for (const PhaseSpan& span : host_phases(activities, extent))

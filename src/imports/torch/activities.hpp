@@ -37,7 +37,8 @@ struct Activities {
   std::vector<std::pair<Call, std::int64_t>> device_calls;  // NCCL's kernels, and their correlation ids
 };
 
-// Sets the profile's `on_device`, `whole`, `steps`, `phases` and `calls`. `extent` covers all of the activities.
+// Sets the profile's `on_device`, `whole`, `steps`, `phases`, `calls` and `device_idle`. `extent` covers all of the
+// activities.
 void make_timeline(Activities activities, Span extent, Profile& profile);
 
 }  // namespace holdup::imports::torch

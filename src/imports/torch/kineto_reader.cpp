@@ -196,6 +196,7 @@ class KinetoReader {
     move(profile_.whole);
     std::ranges::for_each(profile_.steps, move);
     std::ranges::for_each(profile_.phases, move);
+    std::ranges::for_each(profile_.device_idle, move);
     for (Call& call : profile_.calls) {
       move(call);
       move(call.idle);

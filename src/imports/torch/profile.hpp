@@ -69,6 +69,7 @@ struct Profile {
   std::vector<Step> steps;        // in order, and they tile `whole`
   std::vector<PhaseSpan> phases;  // likewise
   std::vector<Call> calls;        // in order of their starts, and within `whole`
+  std::vector<Span> device_idle;  // in order: where the GPU ran no kernel, not even a call's
 };
 
 }  // namespace holdup::imports::torch

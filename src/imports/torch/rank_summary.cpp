@@ -15,6 +15,8 @@ namespace {
 constexpr std::size_t kPhases = std::size(kPhaseNames), kLoader = static_cast<std::size_t>(Phase::loader);
 // The parts of the job's time from which a rank's extra work, the loader and communication are worth telling.
 constexpr double kLateShare = 0.1, kLoaderShare = 0.2, kCommonShare = 0.3;
+// A GPU that is idle for this part of the time, outside the loader, is not what limits its rank.
+constexpr double kStarvedShare = 0.4;
 
 struct RankTotals {
   const Profile* profile = nullptr;
@@ -23,6 +25,7 @@ struct RankTotals {
   Nanos waiting = 0;
   Nanos idle = 0;      // the part of that with nothing else to do
   Nanos transfer = 0;  // the part of that after the last member had entered
+  Nanos starved = 0;   // the part of its work, outside the loader, in which its GPU had nothing to run
   std::size_t meetings = 0, last = 0;
 
   Nanos work() const { return std::reduce(phases.begin(), phases.end()); }
@@ -94,6 +97,9 @@ class RankSummary {
       }
       if (turn.call == nullptr) {
         rank.phases[static_cast<std::size_t>(turn.phase)] += turn.length();
+        for (auto gap = std::ranges::upper_bound(profile.device_idle, turn.from, {}, &Span::to);
+             turn.phase != Phase::loader && gap != profile.device_idle.end() && gap->from < turn.to; ++gap)
+          rank.starved += overlap(turn, *gap);
         continue;
       }
       const Span idle = turn.call->idle;
@@ -189,6 +195,17 @@ class RankSummary {
                                                format_percent(part_of(loading, length_)), a_step(loading), each_step()),
                                    "Give the loader more workers or faster storage, or prepare the data beforehand."});
     }
+    if (const Nanos starved = typical(&RankTotals::starved); part_of(starved, length_) >= kStarvedShare) {
+      summary_.findings.push_back(
+          {"slow_operator",
+           {{"op", "host"}},
+           starved,
+           fmt::format("The host is the limit: the GPU has nothing to run for {} of a typical rank's time, or {}{}.",
+                       format_percent(part_of(starved, length_)), a_step(starved), each_step()),
+           "Launch fewer and larger kernels, with larger batches, torch.compile or CUDA graphs, and look for calls "
+           "that "
+           "wait for the GPU. Profiling slows the host, so compare the step's length without it."});
+    }
     if (const double share = part_of(typical(&RankTotals::transfer), length_); share >= kCommonShare) {
       summary_.notes.push_back(fmt::format(
           "{} of the time goes to communication that every rank here has entered. That is the network's time{}.",
@@ -211,6 +228,8 @@ class RankSummary {
       if (std::ranges::any_of(ranks_, [&](const RankTotals& rank) { return rank.phases[phase] > 0; }))
         column(kPhaseNames[phase], [&](const RankTotals& rank) { return a_step(rank.phases[phase]); });
     }
+    if (std::ranges::any_of(ranks_, [](const RankTotals& rank) { return rank.starved > 0; }))
+      column("of that, GPU idle", [&](const RankTotals& rank) { return a_step(rank.starved); });
     column("waiting", [&](const RankTotals& rank) { return a_step(rank.waiting); });
     column("arrives last", [](const RankTotals& rank) { return fmt::format("{} of {}", rank.last, rank.meetings); });
   }
