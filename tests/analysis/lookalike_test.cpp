@@ -117,7 +117,7 @@ TEST(Lookalikes, AStragglerThatIsANewWorkerEveryFewSecondsIsChance) {
   const auto work = [&](WorkerId id, Nanos now) { return id == kUnlucky.at(now / kSecond) ? ms(10) : ms(5); };
   const std::vector<Json> all = reports(rounds(8, 12, work), 12);
   // No machine is to blame, but the job runs at half of its usual speed.
-  EXPECT_THAT(findings_in(all), testing::ElementsAre("unexplained null"));
+  EXPECT_THAT(findings_in(all), testing::ElementsAre("slow_operator null"));
   EXPECT_NEAR(all.back()["health"]["throughput"], 0.5, 0.02);
 }
 

@@ -186,7 +186,9 @@ void find_in_worker(const Case& now, Finding& finding) {
              worker.vitals.cpu_ns >= times(worker.total(&WorkerSummary::busy), kFlatOut)) {
     finding.cause = Cause::more_work;
   } else if (!finding.culprit.is_accused() && evidence.measure.starts_with("ns_")) {
-    finding.computes = worker.vitals.cpu_ns >= times(time_lost(worker, evidence), kAlike);
+    // The signs may be those of the worker's other operators.
+    finding.computes = worker.vitals.cpu_ns >= times(time_lost(worker, evidence), kAlike) &&
+                       worker.main_use() != nullptr && now.seen.ops[worker.main_use()->op] == finding.op;
   }
 }
 
@@ -353,7 +355,9 @@ void learn_blocking(const Case& now, const std::string& op, Stage& stage) {
 }
 
 void find_cause(const Case& now, Finding& finding) {
-  if (finding.evidence.measure == "run_us") return;  // no one worker's signs say anything of it
+  // No one worker's signs say anything of how the work is divided.
+  const std::string& measure = finding.evidence.measure;
+  if (measure == "run_us" || measure == "tasks" || measure == "uneven_percent") return;
   const Trouble kind = finding.culprit.kind;
   const bool in_work = kind == Trouble::slow_worker || kind == Trouble::slow_operator || kind == Trouble::skew;
   if (finding.culprit.in_network() && finding.cause == Cause::unknown) {
@@ -363,9 +367,10 @@ void find_cause(const Case& now, Finding& finding) {
   }
   if (!in_work || finding.witness.first == kNobody) return;
   const bool outside = !split_op(finding.op).system.empty();
-  if (kind == Trouble::skew || (finding.evidence.measure == "work_percent" && finding.evidence.past > 0 && !outside)) {
+  const bool is_load = measure == "work_percent" || measure == "records" || measure == "runs";
+  if (kind == Trouble::skew || (is_load && finding.evidence.past > 0 && !outside)) {
     finding.cause = Cause::more_work;
-  } else if (finding.evidence.measure != "busy_percent") {
+  } else if (measure != "busy_percent" && !finding.by_signs) {
     find_in_worker(now, finding);
   }
   // A stop also falls in outside waits, and so does the wait for a core once the answer has come.
@@ -431,6 +436,7 @@ bool restart_helps(const Finding& finding, int windows) {
   if (finding.warming || finding.computes || finding.may_pass || is_whole_stage) return false;
   switch (finding.cause) {
     case Cause::cpu_contention:
+      return !finding.own_rival;
     case Cause::paused:
       return true;
     case Cause::garbage_collection:

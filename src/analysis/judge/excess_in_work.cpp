@@ -1,6 +1,9 @@
+#include <ranges>
+
 #include "analysis/judge/back_pressure.hpp"
 #include "analysis/judge/cause.hpp"
 #include "analysis/judge/excess.hpp"
+#include "analysis/judge/machines.hpp"
 #include "analysis/judge/same_work.hpp"
 #include "analysis/judge/visits.hpp"
 
@@ -22,7 +25,7 @@ struct Contrast {
 // Of one worker, over its operators.
 struct Sum {
   Finding finding;
-  Ratio largest = 0;
+  Ratio largest = 0, recent_slowness = 0;
   Nanos spent = 0, expected = 0, usual = 0, pause = 0;
 };
 
@@ -124,6 +127,16 @@ class WorkJudge {
     return explained;
   }
 
+  // Two workers that are slow one after the other may have two faults.
+  void add_turns(const Visits& visits) {
+    const auto is_recent = [](const Visit& visit) {
+      return visit.why == Overrun::dearer && visit.age < kLearning && visit.slowness >= log_of(kOverdue);
+    };
+    if (std::ranges::count_if(visits.list, is_recent) <= 2) return;
+    for (const Visit& visit : visits.list | std::views::filter(is_recent))
+      dearer_[visit.worker].recent_slowness = std::max(dearer_[visit.worker].recent_slowness, visit.slowness);
+  }
+
   // In the stage in hand, and in the last window too.
   bool has_hot_receiver() const {
     return hot_ && std::ranges::any_of(now_.before.tracks, [&](const Track& track) {
@@ -139,7 +152,8 @@ class WorkJudge {
                                .fresh_slowness = log_of(ratio(sum.spent, sum.usual)),
                                .weight = std::min(kOne, ratio(sum.spent, times(kWindowLength, kLeastActive))),
                                .finding = sum.largest > 0 ? std::make_unique<Finding>(std::move(sum.finding)) : nullptr,
-                               .pause = sum.pause});
+                               .pause = sum.pause,
+                               .recent_slowness = sum.recent_slowness});
       if (more_[id].largest == 0) continue;
       Finding& finding = excess.more.emplace_back(std::move(more_[id].finding));
       finding.culprit = {Trouble::skew, static_cast<int>(id)};
@@ -147,22 +161,23 @@ class WorkJudge {
       finding.members = 1;
     }
     if (now_.has_past()) add_stops(excess.dearer);
-    if (symptom_.unsettled) add_lost_cores(excess.dearer);
+    add_machine_losses(excess);
   }
 
  private:
   // In a long step, a walk cannot know yet who will be last. And in a job that is flat out, a worker with no time to
   // spare sets the pace, even if its neighbours' slack hides that from this window's paths. So does one that
   // has newly run out of time while its like have not: its queue grows, though few paths may lead through it.
-  Ratio share_of(WorkerId id, const Instance& instance) const {
+  Ratio share_of(WorkerId id, Nanos on_path, Nanos busy) const {
     const Member& member = now_.members[id];
     const bool overrun = like_have_time_ && now_.has_past() && !member.entries.known &&
                          member.usual_sent + member.usual_outputs > 0 &&
                          times(member.usual_busy, kGross) <= member.busy;
     const bool open = now_.span > 1 || now_.seen.running_for(now_.seen.workers[id]) > kPatience ||
                       ((now_.is_flat_out() || overrun) && member.feeds_outputs && member.busy >= kFlatOut);
-    return std::max(now_.of_job(instance.on_path, id), open ? of_window(instance.busy) : 0);
+    return std::max(now_.of_job(on_path, id), open ? of_window(busy) : 0);
   }
+  Ratio share_of(WorkerId id, const Instance& instance) const { return share_of(id, instance.on_path, instance.busy); }
 
   // Where tasks go to whichever worker is free, a very slow one may finish its few before its like have done the rest.
   // It is then off the path, but their time on it is longer by its share of the stage's work.
@@ -306,8 +321,10 @@ class WorkJudge {
     const Mean mean = instance.mean.value_or(Mean());
     instance.busy = instance.on_path = mean.busy;
     if (mean.windows < kManyRuns) return;
-    const Ratio least = now_.accuses(PieceId(id, kNobody)) ? kMarked : Means::kBeyondChance;
-    const Ratio dearer = ratio(mean.cost(), means.cost.typical), taken = ratio(mean.load, means.load.typical);
+    const Ratio leeway = now_.accuses(PieceId(id, kNobody)) ? kMarked : kOne;
+    const Ratio least = ratio(Means::kBeyondChance, leeway);
+    const Ratio dearer = ratio(mean.cost(), means.cost.typical);
+    const Ratio taken = ratio(mean.load, means.load.typical);
     const Ratio more = hot_ && hot_->worker == id ? std::max(taken, Means::kBeyondChance) : taken;
     Sum& sum = dearer_[id];
     sum.spent += instance.busy;
@@ -315,7 +332,7 @@ class WorkJudge {
     sum.usual += ratio(instance.busy, std::max(kOne, dearer));
     // A mean outlasts the fault.
     const bool is_over = !symptom_.is_slower() && instance.cost < times(means.cost.typical, kNotable);
-    if (dearer >= least && !is_over && !hot_ && !means.has_hot_key() &&
+    if (dearer >= std::max(least, ratio(stage.by_chance(), leeway)) && !is_over && !hot_ && !means.has_hot_key() &&
         add(id, instance, {.factor = dearer, .hidden = kOffPath}, sum)) {
       sum.finding.op = op;
       sum.finding.evidence = against(means.cost, stage.cost_measure(), mean.cost());
@@ -323,7 +340,9 @@ class WorkJudge {
     // The job's own pace swings too much to bear a hot key out, so that counts as an old one does.
     const Ratio first = instance.fuller.first >= Means::kBeyondChance ? instance.fuller.first : kOne;
     const Contrast load{.factor = more, .bias{more, first}, .part = kOne - ratio(1, std::ssize(means.load.values))};
-    if (more < least || !add(id, instance, load, more_[id])) return;
+    // A hot key leaves its like time to spare, or blocks its senders. Otherwise one that takes more is only quicker.
+    const bool is_only_quicker = !hot_ && now_.members[id].receives && of_window(means.busy.typical) >= kFlatOut;
+    if (more < least || is_only_quicker || !add(id, instance, load, more_[id])) return;
     Finding& finding = more_[id].finding;
     describe_load(op, stage, means.load, mean.load, finding);
     if (!hot_ || taken >= least) return;
@@ -458,23 +477,43 @@ class WorkJudge {
     }
   }
 
-  // A new phase has no usual runs, and its first may take long to end. Only a wait for a core shows meanwhile.
-  void add_lost_cores(std::vector<Witness>& workers) const {
-    const auto queued = [](const WorkerFacts& worker) { return worker.vitals.run_queue_ns.value_or(0); };
-    std::vector<Nanos> all(now_.seen.workers.size());
-    std::ranges::transform(now_.seen.workers, all.begin(), queued);
-    const Nanos typical = low_median(all);
-    for (Witness& worker : workers) {
-      const Member& member = now_.members[worker.id.first];
-      const Nanos lost = times(all[worker.id.first] - times(typical, kOverdue), member.busy);
-      const bool mid_run = now_.seen.running_for(now_.seen.workers[worker.id.first]) >= kWindowLength;
-      if (of_window(lost) < kExplains || !member.is_live() || !mid_run) continue;
-      Finding& finding = worker.as_pausing(now_, lost);
-      for (const auto field : {&Finding::excess, &Finding::fresh, &Finding::since_start})
-        finding.*field = std::max(finding.*field, of_window(lost));
-      worker.slowness = worker.fresh_slowness =
-          std::max(worker.slowness, -log_of(kOne - of_window(std::min(lost, kPatience))));
-      worker.weight = kOne;
+  // A worker's costs say more only if they show a far greater slowness than its machine accounts for.
+  void add_machine_losses(WorkExcess& excess) const {
+    const std::vector<Ratio> shares = now_.path.worker_shares(now_.members.size());
+    std::set<int> skewed;  // processes
+    for (const Finding& more : excess.more) {
+      if (more.excess >= kAllowance) skewed.insert(now_.members[more.witness.first].process);
+    }
+    for (const MachineLoss& loss : find_machine_losses(now_)) {
+      Witness& worker = excess.dearer[loss.worker];
+      const WorkerFacts& facts = now_.seen.workers[loss.worker];
+      const Ratio factor = loss.factor();
+      // Where the job's own threads are the rival, the cause is whatever has given them more to do.
+      const bool is_by_load =
+          loss.own_rival && (!symptom_.is_slower() || skewed.contains(now_.members[loss.worker].process));
+      if (is_by_load || facts.main_use() == nullptr || now_.members[loss.worker].filling > 0 ||
+          log_of(factor) < times(worker.slowness, kExplains))
+        continue;
+      const Nanos busy = facts.total(&WorkerSummary::busy);
+      const Ratio share = share_of(loss.worker, times(kWindowLength, shares[loss.worker]), busy);
+      const Bias bias = loss.own_rival ? Bias() : now_.has_past() ? loss.bias : Bias{factor, factor};
+      Finding& finding = worker.as_pausing(now_, 0);
+      const Ratio lost = times(share, beyond(factor, kOne));
+      if (2 * lost >= finding.excess || finding.is_fitful()) {
+        finding.op = now_.seen.ops[facts.main_use()->op];
+        finding.evidence = {"held_percent", loss.part / 100, loss.typical / 100};
+      }
+      finding.excess = std::max(finding.excess, lost);
+      finding.fresh = std::max(finding.fresh, times(share, beyond(factor, bias.usual)));
+      finding.since_start = std::max(finding.since_start, times(share, beyond(factor, bias.first)));
+      finding.off_path =
+          std::max(finding.off_path, times(times(of_window(busy), kOffPath) - share, beyond(factor, bias.usual)));
+      std::tie(finding.cause, finding.cause_part) = std::tie(loss.cause, loss.cause_part);
+      finding.by_signs = true;
+      finding.own_rival = loss.own_rival;
+      worker.slowness = std::max(worker.slowness, log_of(factor));
+      worker.fresh_slowness = std::max(worker.fresh_slowness, log_of(ratio(factor, bias.usual)));
+      worker.weight = std::max(worker.weight, std::min(kOne, ratio(of_window(busy), kLeastActive)));
     }
   }
 
@@ -503,6 +542,7 @@ WorkExcess excess_in_work(const Case& now, const Symptom& symptom, Past& next) {
     const Like like(stage);
     const OfTheWork work =
         stage.restless ? OfTheWork() : follow_visits(now, symptom, op, stage, like, next.work.visits[op]);
+    if (!stage.restless) workers.add_turns(next.work.visits[op]);
     const Ratio explained =
         workers.add_instances(op, stage, like, wholes.shared_slowness(stage, like), work) + work.cost;
     std::optional<Finding> worse =

@@ -88,6 +88,8 @@ struct Finding {
   bool computes = false;        // the time that it lost went on a core that is not slow
   bool unlike_work = false;     // its runs may differ from those that they are set beside (same_work.hpp)
   bool left_tasks = false;      // it is so slow that its like have taken over most of its tasks
+  bool by_signs = false;        // its process's vital signs measure its slowness (machines.hpp)
+  bool own_rival = false;       // its process has more of the job's threads at work than it has cores
   bool direction_unsure = false, both_ways = false;
   Cause cause = Cause::unknown;
   Ratio cause_part = 0;  // of the witness's time, that the vital sign took
@@ -110,7 +112,7 @@ struct Finding {
   }
   MSGPACK_DEFINE(culprit, witness, op, evidence, pieces, members, excess, fresh, since_start, off_path, slowness,
                  certain, direction_unsure, both_ways, fitful, cause, cause_part, frame, grew_in, cycle, detail,
-                 confirmed, guessed, warming, computes, unlike_work, cause_votes, left_tasks)
+                 confirmed, guessed, warming, computes, unlike_work, cause_votes, left_tasks, by_signs, own_rival)
 };
 
 // The root of waits that have lasted so long.

@@ -111,14 +111,27 @@ std::vector<Placed> heaviest_first(const Case& now, const std::vector<Witness>& 
 // Workers that are slow side by side cost the job little more than the slowest would if it had all of the path.
 Ratio most_lost_to(const Finding& finding) {
   const Evidence& evidence = finding.evidence;
-  if (!evidence.measure.starts_with("ns_")) return kOne;
-  return std::clamp(times(beyond(evidence.value, evidence.typical), kGross), std::min(finding.excess, kOne), kOne);
+  const Ratio lost = evidence.measure == "held_percent"    ? beyond(100 - evidence.typical, 100 - evidence.value)
+                     : evidence.measure.starts_with("ns_") ? beyond(evidence.value, evidence.typical)
+                                                           : kOne;
+  return std::clamp(times(lost, kGross), std::min(finding.excess, kOne), kOne);
 }
 
 void absorb(Finding& whole, const Finding& part, Ratio most) {
   for (const auto field : {&Finding::excess, &Finding::fresh, &Finding::since_start, &Finding::off_path}) {
     whole.*field = std::min(most, whole.*field + part.*field);
   }
+}
+
+// Whether workers on other machines are in runs, or have just ended some, that are at least a quarter as long.
+bool has_long_runs_elsewhere(const Case& now, const Finding& overdue) {
+  return std::ranges::count_if(now.seen.ids(), [&](WorkerId id) {
+           const WorkerFacts& worker = now.seen.workers[id];
+           const Nanos longest = std::max(worker.longest_run(), now.seen.running_for(worker));
+           return kManyRuns * longest >= overdue.evidence.value * kMillisecond && worker.main_use() != nullptr &&
+                  now.seen.ops[worker.main_use()->op] == overdue.op &&
+                  !now.share_a_machine({id, kNobody}, overdue.witness);
+         }) > 0;
 }
 
 }  // namespace
@@ -150,7 +163,10 @@ std::vector<Finding> explain(const Case& now, const std::vector<Witness>& pieces
       // One that was timed as the fault began has some of it in its usual.
       const bool as_slow =
           other->slowness + log_of(kNotable) >= seed.slowness && other->fresh_slowness >= log_of(kOverdue);
-      return other == &seed || as_slow || other->*slowness >= times(std::max(seed.*slowness, log_of(kNotable)), kAlike);
+      const bool takes_turns =
+          seed.recent_slowness > 0 && other->recent_slowness >= times(seed.recent_slowness, kAlike);
+      return other == &seed || as_slow || takes_turns ||
+             other->*slowness >= times(std::max(seed.*slowness, log_of(kNotable)), kAlike);
     };
     // A fault that strikes now and then spares most pieces, so they count for little against it.
     const bool fitful =
@@ -223,7 +239,11 @@ std::vector<Finding> explain_overdue(const Case& now, const std::vector<Finding>
   const Nanos apart = kSliceLength + (std::ssize(hosts) >= kManyRuns ? whole.evidence.typical * kMillisecond : 0);
   const bool at_once = (in_stage > 1 || runs.size() > 2) && (most - least) * kMillisecond <= apart &&
                        first.host != kNobody && !all_share(&Member::host);
-  if (at_once || (2 * in_stage > instances && (in_stage >= instances || !all_share(&Member::host)))) {
+  // A restless stage's workers take turns at such runs.
+  const bool in_turn =
+      stage != now.before.stages.end() && stage->second.restless && has_long_runs_elsewhere(now, whole);
+  if (in_turn) whole.members = std::max(whole.members, stage->second.usual_workers);
+  if (at_once || in_turn || (2 * in_stage > instances && (in_stage >= instances || !all_share(&Member::host)))) {
     whole.culprit = {.kind = Trouble::slow_operator, .op = whole.op};
   } else if (all_share(&Member::host) || all_share(&Member::process)) {
     whole.culprit = {.kind = Trouble::slow_worker,
@@ -232,7 +252,7 @@ std::vector<Finding> explain_overdue(const Case& now, const std::vector<Finding>
   } else {
     return runs;
   }
-  whole.members = static_cast<int>(runs.size());
+  whole.members = std::max(whole.members, static_cast<int>(runs.size()));
   for (const Finding& run : std::span(runs).subspan(1).first(std::min(runs.size(), kPiecesKept) - 1))
     whole.pieces.push_back(run.witness);
   return {whole};

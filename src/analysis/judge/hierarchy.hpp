@@ -15,6 +15,7 @@ struct Witness {
   Ratio weight = kOne;                     // of its testimony
   std::unique_ptr<Finding> finding;        // most have none
   Nanos pause = 0;                         // its longest run, if that is far longer than its like's
+  Ratio recent_slowness = 0;               // of a worker that has lately taken turns with others at being slow
   // A link whose messages were all queued takes this long at most. It is likely to, if a whole stream of them does.
   Nanos at_most = 0;
   bool streams = false;

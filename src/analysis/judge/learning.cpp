@@ -3,6 +3,7 @@
 #include "analysis/judge/batch_size.hpp"
 #include "analysis/judge/cause.hpp"
 #include "analysis/judge/excess.hpp"
+#include "analysis/judge/machines.hpp"
 #include "analysis/judge/scale.hpp"
 #include "analysis/judge/speeds.hpp"
 #include "analysis/window/fetches.hpp"
@@ -81,6 +82,7 @@ void learn_window(const Case& now, Verdict& verdict) {
   next.age = std::min(next.age, kMostLessons) + 1;
   if (!well) return;
   learn_crowding(now, next);
+  learn_machines(now, next);
   learn_scale(now, next);
   learn_first_sizes(next);
   const int lessons = began_late(now) ? 0 : next.lessons;

@@ -75,13 +75,6 @@ struct PhasePast {
   MSGPACK_DEFINE(shares, age, longest)
 };
 
-// An instance's cost or load as a multiple of its like's: usually, and when it was first seen.
-struct Bias {
-  Ratio usual = kOne, first = kOne;
-
-  MSGPACK_DEFINE(usual, first)
-};
-
 // An instance's busy time and load, over about kLearning windows.
 struct Mean {
   Nanos busy = 0;

@@ -120,6 +120,12 @@ void take_root(const Case& now, Verdict& verdict) {
        (root.op == verdict.findings.front().culprit.op && verdict.findings.front().cause != Cause::more_work &&
         now.before.harmed)))
     return;
+  // A run that has no usual length says less than a measured reason for its being long.
+  const auto is_the_reason = [&](const Track& track) {
+    const Finding& known = track.finding();
+    return track.accused && known.op == root.op && (known.by_signs || known.evidence.measure == "tasks");
+  };
+  if (may_be_slow && root.evidence.typical == 0 && std::ranges::any_of(verdict.next.tracks, is_the_reason)) return;
   for (Finding& finding : roots) find_cause(now, finding);
   verdict.findings = std::move(roots);
   verdict.second.reset();

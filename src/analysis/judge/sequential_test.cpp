@@ -209,7 +209,8 @@ void weigh(const Case& now, const Symptom& symptom, const std::vector<const Find
   if (evidence == kOne && noise == 0 && was_gross_throughout(now, symptom, sum))
     track.evidence = std::max(track.evidence, kAlarm - kOne);
   track.slowness = sum.slowness;
-  // In a new phase the step may be one long run of the last. A vital sign is measured anew in each window.
+  // A vital sign is measured anew in each window, however long the step.
+  const bool by_signs = evidence > 0 && std::ranges::any_of(findings, &Finding::by_signs);
   // So is a link whose every message was late, once one has come in good time.
   const auto link = now.seen.links.find(sum.witness);
   const bool mended = sum.culprit.in_network() && !fitful && evidence == -kOne && link != now.seen.links.end() &&
@@ -217,8 +218,7 @@ void weigh(const Case& now, const Symptom& symptom, const std::vector<const Find
   // A worker's run that ends in good time is a whole step, however long its slow ones were.
   const bool recovers = track.accused && !fitful && findings.empty() && sum.culprit.kind == Trouble::slow_worker &&
                         2 * now.seen.workers.at(sum.witness.first).longest_run() >= now.step;
-  const int span =
-      mended || (symptom.unsettled && sum.cause_part >= kExplains) ? 1 : std::min(now.span, recovers ? 2 : now.span);
+  const int span = mended || by_signs ? 1 : std::min(now.span, recovers ? 2 : now.span);
   // Steps that a suspect has drawn out do not draw out its test, once it has outlasted one of them.
   // A mild suspect did not draw them out if another culprit is already named.
   const Incident& named = now.before.incident;
@@ -226,9 +226,11 @@ void weigh(const Case& now, const Symptom& symptom, const std::vector<const Find
                          !named.finding.culprit.is_accused() || named.finding.overlaps(sum);
   const bool outlasts = draws_out && sum.culprit.is_accused() && !is_standing(sum) && symptom.is_slower() &&
                         evidence > 0 && track.borne_out >= now.span && now.before.usual_step > 0;
-  step_test(outlasts ? std::min(now.step, now.before.usual_step) : now.step, evidence, span,
-            sum.culprit.is_accused() || symptom.is_slower() ? kClear : kClear / 2, track.evidence, track.doubt,
-            track.accused);
+  step_test(by_signs   ? 0
+            : outlasts ? std::min(now.step, now.before.usual_step)
+                       : now.step,
+            evidence, span, sum.culprit.is_accused() || symptom.is_slower() ? kClear : kClear / 2, track.evidence,
+            track.doubt, track.accused);
 }
 
 // A core that is a little slow for a while, with nothing in the vital signs to act on.

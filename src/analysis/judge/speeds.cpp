@@ -100,6 +100,18 @@ void add_new_instances(const Case& now, std::span<Stage* const> stage_of) {
   }
 }
 
+// Its runs are no tasks and no steps, but whatever input had come, and most of its instances always have more of that.
+bool is_in_a_stream(const Case& now, const Stage& stage) {
+  return 2 * std::ranges::count_if(stage.instances,
+                                   [&](const auto& entry) {
+                                     const Member& member = now.members[entry.first];
+                                     return member.receives && !member.entries.known &&
+                                            now.seen.workers[entry.first].tasks.empty() &&
+                                            (stage.restless || member.busy >= percent(97));
+                                   }) >
+         std::ssize(stage.instances);
+}
+
 // The median leaves out a few instances that have a fault, and a change that all share. The cap leaves out the one
 // window in which half of them get a fault.
 void note_unrest(const Case& now, const Stage& before, Stage& stage) {
@@ -109,7 +121,7 @@ void note_unrest(const Case& now, const Stage& before, Stage& stage) {
     if (instance.age == 0 && instance.cost > 0 && old != before.instances.end() && old->second.cost > 0)
       moves.push_back(log_of(ratio(instance.cost, old->second.cost)));
   }
-  if (moves.size() < kManyRuns || now.span > 1) return;
+  if (moves.size() < kManyRuns || (now.span > 1 && !is_in_a_stream(now, stage))) return;
   const Ratio shared = median(moves);
   for (Ratio& move : moves) move = std::abs(move - shared);
   stage.unrest += (std::min(median(std::move(moves)), log_of(kOverdue)) - stage.unrest) / kLearning;
@@ -117,9 +129,10 @@ void note_unrest(const Case& now, const Stage& before, Stage& stage) {
 
 // A few runs differ by chance, and runs without records by their size.
 void take_means(const Case& now, Stage& stage) {
-  const Ratio unrest = stage.counts_records && now.span == 1 ? stage.unrest : 0;
-  stage.restless =
-      unrest >= log_of(kNotable) && (stage.restless || (!now.keeps_up && Like(stage).runs >= kManyRuns * kRateSteps));
+  const bool streams = is_in_a_stream(now, stage);
+  const Ratio unrest = stage.counts_records && (now.span == 1 || streams) ? stage.unrest : 0;
+  stage.restless = unrest >= log_of(kNotable) &&
+                   (stage.restless || (!now.keeps_up && (streams || Like(stage).runs >= kManyRuns * kRateSteps)));
   for (auto& [id, instance] : stage.instances) {
     std::optional<Mean>& mean = instance.mean;
     if (unrest < log_of(kNotable) / kManyRuns) {
@@ -133,7 +146,7 @@ void take_means(const Case& now, Stage& stage) {
     }
   }
   if (!stage.restless) return;
-  const std::int64_t twofold = times(Means(stage).cost.typical, kOverdue);
+  const std::int64_t twofold = times(std::max(Means(stage).cost.typical, Like(stage).cost.typical), kOverdue);
   for (auto& [id, instance] : stage.instances) {
     const bool lags = instance.cost >= twofold && of_window(instance.busy) >= kAlike;
     if (instance.mean) instance.mean->lags = lags ? std::min(instance.mean->lags, kLearning) + 1 : 0;
@@ -249,7 +262,8 @@ Like::Like(const Stage& stage)
   cost.limit = std::max(cost.limit, times(cost.typical, stage.by_chance()));
 }
 
-Means::Means(const Stage& stage) : cost(each_mean(stage, &Mean::cost)), load(each_mean(stage, &Mean::load)) {}
+Means::Means(const Stage& stage)
+    : cost(each_mean(stage, &Mean::cost)), load(each_mean(stage, &Mean::load)), busy(each_mean(stage, &Mean::busy)) {}
 
 void measure_speeds(const Case& now, std::map<std::string, Stage>& stages) {
   const Observation& seen = now.seen;

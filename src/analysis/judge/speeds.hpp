@@ -48,7 +48,7 @@ struct Means {
 
   bool has_hot_key() const { return quantile(load.values, kOne) >= times(load.typical, kBeyondChance); }
 
-  Norm cost, load;
+  Norm cost, load, busy;
 };
 
 // Brings `stages` up to this window. A run that has not ended counts once it is longer than any before it.

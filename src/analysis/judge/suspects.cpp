@@ -3,6 +3,7 @@
 #include "analysis/judge/cause.hpp"
 #include "analysis/judge/confirmation.hpp"
 #include "analysis/judge/excess.hpp"
+#include "analysis/judge/limit.hpp"
 #include "analysis/judge/newcomers.hpp"
 #include "analysis/judge/same_work.hpp"
 #include "analysis/judge/scale.hpp"
@@ -156,6 +157,18 @@ void excuse_displaced_work(const Past& next, WorkExcess& work) {
   });
 }
 
+// The few workers that get such a stage's tasks have more work, and longer runs, for no other reason.
+void put_down_to_few_tasks(Finding narrow, WorkExcess& work) {
+  for (const Finding& stage : work.stages) {
+    if (stage.op == narrow.op && stage.evidence.measure == "run_us") narrow.pieces = stage.pieces;
+  }
+  std::erase_if(work.more, [&](const Finding& more) { return more.op == narrow.op; });
+  std::erase_if(work.stages, [&](const Finding& stage) {
+    return stage.op == narrow.op && !stage.evidence.measure.starts_with("ns_");
+  });
+  work.stages.push_back(std::move(narrow));
+}
+
 // A call wakes a thread at each end, and machines have spells in which that is slow. What outlasts a spell is a fault,
 // and so is what is there most of the time.
 void excuse_slow_wake_ups(const Case& now, const Symptom& symptom, std::vector<Finding>& suspects, Past& next) {
@@ -180,6 +193,8 @@ std::vector<Finding> find_suspects(const Case& now, const Symptom& symptom, Past
   if (now.mostly_missing()) return {};
   allow_for_newcomers(now, symptom, work.dearer, next);
   excuse_displaced_work(next, work);
+  if (std::optional<Finding> narrow = find_narrow_stage(now, next); narrow)
+    put_down_to_few_tasks(std::move(*narrow), work);
   std::vector<Finding> suspects = explain(now, work.dearer);
   for (Finding& slow : suspects) slow.unlike_work |= may_be_unlike_work(now, slow, next.stages);
   if (now.has_past()) pool_standing(suspects);

@@ -10,6 +10,7 @@
 #include "analysis/judge/incident.hpp"
 #include "analysis/judge/lag.hpp"
 #include "analysis/judge/learning.hpp"
+#include "analysis/judge/limit.hpp"
 #include "analysis/judge/own_dependencies.hpp"
 #include "analysis/judge/phases.hpp"
 #include "analysis/judge/restarts.hpp"
@@ -203,6 +204,7 @@ Verdict reach_verdict(const Case& now) {
   assess_health(now, verdict);
   if (verdict.catches_up || verdict.awaits_input) verdict.findings.clear();
   allow_for_demand(now, verdict);
+  name_the_limit(now, verdict);
   find_clues(now, verdict);
   // A job that has ended has lost no speed.
   if (verdict.findings.empty() && std::ranges::none_of(now.members, &Member::is_alive)) verdict.symptom.harm.reset();

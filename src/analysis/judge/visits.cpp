@@ -135,9 +135,9 @@ class VisitJudge {
            std::abs(last.age - own.began) <= std::clamp(last.turns / 4, 1, kBrief);
   }
 
-  // Machines do not recover just as others fall as ill. Within one machine, only vital signs can clear it.
+  // Machines do not recover just as others fall as ill. Only vital signs can clear a job's one host.
   void take_over(Visit& own) const {
-    const bool is_cleared = now_.seen.workers[own.worker].vitals.run_queue_ns.has_value();
+    const bool is_cleared = now_.on_one_host && now_.seen.workers[own.worker].vitals.run_queue_ns.has_value();
     for (const Visit& last : visits_.list) {
       if (!may_hand_over(last, own) || !(is_cleared || is_elsewhere(last, own))) continue;
       const int handed = std::min(is_like_the_last(last) ? last.handed + 1 : 1, kHandovers);
@@ -375,8 +375,8 @@ void put_down_to_work(const std::vector<Finding>& suspects, std::vector<Finding>
       return root.evidence.measure == "running_ms" && root.op == suspect.op &&
              std::ranges::all_of(root.pieces, is_excused);
     };
-    if (suspect.evidence.measure != "run_us" || std::erase_if(findings, is_its_task) == 0 || !findings.empty())
-      continue;
+    const bool is_of_tasks = suspect.evidence.measure == "run_us" || suspect.evidence.measure == "tasks";
+    if (!is_of_tasks || std::erase_if(findings, is_its_task) == 0 || !findings.empty()) continue;
     findings.push_back(suspect);
     findings.back().cost = suspect.excess;
   }

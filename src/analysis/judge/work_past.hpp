@@ -95,6 +95,35 @@ struct Replies {
   MSGPACK_DEFINE(usual, usual_slowest, lessons, several_ask, all, askers)
 };
 
+// A cost or a load as a multiple of its like's: usually, and when it was first seen.
+struct Bias {
+  Ratio usual = kOne, first = kOne;
+
+  MSGPACK_DEFINE(usual, first)
+};
+
+// What processes lose to their machines, as machines.hpp explains.
+struct MachinePast {
+  struct Process {
+    Bias bias;      // how many times longer its losses make work take
+    Nanos cpu = 0;  // that its workers usually get in a window
+
+    MSGPACK_DEFINE(bias, cpu)
+  };
+
+  Ratio usual_loss = 0;                      // the part of a typical process's busy time
+  std::map<std::string, Process> processes;  // in a large job, only those that usually lose most
+
+  MSGPACK_DEFINE(usual_loss, processes)
+};
+
+// A stage's latest round of tasks.
+struct Round {
+  std::int64_t number = kUntold, tasks = 0;
+
+  MSGPACK_DEFINE(number, tasks)
+};
+
 struct WorkPast {
   std::map<std::string, Visits> visits;  // by operator
   std::map<WorkerId, int> newcomers;     // windows since each began
@@ -104,9 +133,12 @@ struct WorkPast {
   // The windows in which a slow worker has lately recovered by itself, on the path or off it; and those since the last.
   int recoveries = 0, since_recovery = 0;
   int slow_wake_ups = 0;  // the recent windows in which slower calls may have been only that, less the others
+  MachinePast machines;
+  std::map<std::string, Round> rounds;  // of the operators that ran tasks in the last window
+  std::string limit;                    // the stage that the last window named for a harm with no other culprit
 
   MSGPACK_DEFINE(visits, newcomers, in_collectives, usual_in_collectives, replies, recoveries, since_recovery,
-                 slow_wake_ups)
+                 slow_wake_ups, machines, rounds, limit)
 };
 
 }  // namespace holdup::analysis

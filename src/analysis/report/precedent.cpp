@@ -180,6 +180,16 @@ Numbering numbering_in(Report report) {
   return numbering;
 }
 
+// Before engine 8, work in many short runs could be taken for background work, and its queue for a slow network.
+void forget_background_work(Past& past) {
+  if (std::exchange(past.fillers, {}).empty()) return;
+  past.links = {};
+  past.pauses = {};
+  past.tracks = {};
+  past.claims = {};
+  past.incident = {};
+}
+
 // With a member for each of the report's own rows.
 Past past_in(Report report, const WindowSpec& spec) {
   const std::vector<Report> workers = elements_of(report, "workers");
@@ -191,6 +201,7 @@ Past past_in(Report report, const WindowSpec& spec) {
     past = unpack<Past>(decompress(from_base64(packed)));
     // Engine 5 tested a harm with no culprit as it did a suspect.
     std::erase_if(past.tracks, [](const Track& t) { return !t.names.empty() && t.finding().culprit == Culprit(); });
+    if (engine < 8) forget_background_work(past);
   } else if (workers.size() == spec.workers) {
     past = from_rows(report["verdict"], workers);
   }

@@ -22,6 +22,7 @@ class WorkTeller : Teller {
     if (culprit_.kind == Trouble::slow_network) return slow_transfers();
     if (evidence_.measure == "run_us") return with_keys(uneven_work(), finding_);
     if (evidence_.measure == "burst_ms") return burst();
+    if (evidence_.measure == "tasks") return too_few_tasks();
     if (culprit_.kind == Trouble::skew) return skew();
     if (culprit_.kind == Trouble::slow_operator) return slow_operator();
     return treated(culprit_.worker == kNobody ? slow_place() : with_victim(slowness()), spare_victim());
@@ -84,6 +85,9 @@ class WorkTeller : Teller {
       return fmt::format("has gone round for {} without taking or sending a message", waited());
     if (evidence_.measure == "pause_us")
       return fmt::format("stops for {} at a time{}", duration(evidence_.value * kMicrosecond), usual(kMicrosecond));
+    if (evidence_.measure == "held_percent")
+      return fmt::format("is kept from running for {}% of its time, against {}% elsewhere", evidence_.value,
+                         evidence_.typical);
     if (evidence_.measure == "run_us") {
       return fmt::format("takes {} on one worker after another{}", duration(evidence_.value * kMicrosecond),
                          usual(kMicrosecond));
@@ -93,6 +97,12 @@ class WorkTeller : Teller {
                  ? "runs while the others wait"
                  : fmt::format("takes {}% of its workers' time, while no other worker is more than {}% busy",
                                evidence_.value, evidence_.typical);
+    }
+    if (evidence_.measure == "records" || evidence_.measure == "runs")
+      return fmt::format("has {} its usual {} a second", factor(evidence_.value, evidence_.past), evidence_.measure);
+    if (evidence_.measure == "uneven_percent") {
+      return fmt::format("has become uneven, so that the job waits {} as long for it as an average worker spends in it",
+                         factor(evidence_.value, 100));
     }
     if (evidence_.measure == "work_percent") {
       // A stage that was all but idle has no usual time to speak of.
@@ -181,6 +191,15 @@ class WorkTeller : Teller {
             kWorkComesBack};
   }
 
+  Words too_few_tasks() const {
+    return {fmt::format("{} is the limit{}: it has only {} task{} for {} workers, so the rest are idle.", stage("The"),
+                        on_path(","), evidence_.value, evidence_.value == 1 ? "" : "s", evidence_.typical),
+            fmt::format("More workers will not help. Give {} more partitions: look for a coalesce, a window without a "
+                        "key, or input that cannot be split, such as gzip files.",
+                        stage()),
+            kNoRestart};
+  }
+
   Words burst() const {
     return {fmt::format("{} has a burst of work, as it has had now and then since the job began. Those last up to {}.",
                         stage("The"), duration(evidence_.typical * kMillisecond)),
@@ -215,6 +234,10 @@ class WorkTeller : Teller {
     if (finding_.cause == Cause::blocked || finding_.certain) {
       return {text, fmt::format("No one machine is at fault. Check what {} calls or waits for.", stage()), kNoRestart};
     }
+    if (evidence_.measure == "uneven_percent")
+      return {text, fmt::format("Look for what gives some runs of {} more to do than the rest.", stage()), kNoRestart};
+    if (evidence_.measure == "records" || evidence_.measure == "runs")
+      return {text, fmt::format("Its input has grown. If that lasts, give {} more workers.", stage()), kNoRestart};
     if (culprit_.by_design) {
       const auto known = verdict_.next.stages.find(finding_.op);
       if (known != verdict_.next.stages.end() && known->second.restless) {

@@ -50,6 +50,13 @@ Treatment treatment_of(const Case& now, const Finding& finding, int windows) {
   const auto unless_it_may_pass = [&](const std::string& advice) { return finding.may_pass ? kMayPass : advice; };
   switch (finding.cause) {
     case Cause::cpu_contention:
+      if (finding.own_rival) {
+        return {
+            fmt::format("Spread the job's workers more evenly, or give {} more cores: it waited for one for {} of the "
+                        "time, but gets as much CPU time as ever, so its own threads most likely compete.",
+                        who, part),
+            kNoRestart};
+      }
       return {fmt::format("Find what competes with {}: it waited for a core for {} of the time.", who, part),
               unless_it_may_pass(fmt::format("Move {} or its rival.", who))};
     case Cause::cpu_quota:

@@ -80,6 +80,7 @@ Ratio gain_of(const Case& now, const Verdict& verdict, const Finding& finding) {
 
 // How many more workers would give a stage that gain, or let it keep up with its input, if its work divides evenly.
 std::int64_t more_workers_for(const Verdict& verdict, const Finding& finding, Ratio gain) {
+  if (finding.evidence.measure == "tasks" || finding.evidence.measure == "uneven_percent") return 0;
   const bool waits = finding.cause == Cause::blocked || finding.certain || !split_op(finding.op).system.empty();
   const auto stage = verdict.next.stages.find(finding.op);
   if (finding.culprit.kind != Trouble::slow_operator || stage == verdict.next.stages.end() || waits) return 0;

@@ -29,6 +29,12 @@ void note_groups(const WorkerFacts& worker, std::vector<std::uint32_t>& groups) 
   }
 }
 
+// It is the only operator that makes records of what the worker receives. That is work, however its runs are cut.
+bool takes_the_input(const WorkerFacts& worker, const OpUse& use) {
+  const auto counts_too = [&](const OpUse& other) { return &other != &use && other.done_records > 0; };
+  return use.done_records > 0 && std::ranges::none_of(worker.uses, counts_too);
+}
+
 Nanos own_step(const Member& member) { return (Nanos{member.run_ms} + member.wait_ms) * kMillisecond; }
 
 // A length stands for about two of the worker's own steps, so a long run and a long wait may end in different windows.
@@ -141,7 +147,8 @@ std::set<std::string> find_fillers(const Observation& seen, std::span<const Memb
     const bool awaits =
         std::ranges::any_of(worker.slices, [](const WorkerSummary& slice) { return slice.awaited != kNoPeer; });
     for (const OpUse& use : worker.uses) {
-      const bool fills = 2 * use.looping > use.busy && of_window(accounted) >= percent(99);
+      const bool fills =
+          2 * use.looping > use.busy && of_window(accounted) >= percent(99) && !takes_the_input(worker, use);
       votes[use.op] += fills ? 1 : -1;
       if (fills && awaits && !used_to_wait) ended_by_message[use.op] = true;
     }

@@ -130,11 +130,7 @@ class TaskWriter {
     due_.push({end, Moment::Kind::finish, index});
     ++tasks_;
     unfinished_ += std::exchange(unbegun_[task.stage], 0);
-    if (living_.emplace(worker, task.executor).second) {
-      const Executor& executor = app_.executors[task.executor];
-      trace_.name(worker, {fmt::format("executor {} slot {}", executor.id, worker % kSlotNumbers),
-                           "executor-" + executor.id, executor.host});
-    }
+    if (add_slot(worker, task.executor)) add_idle_slots();
     drive(scheduling_);
     emit(kDriver, now_, Kind::send, {0, worker, index});
     emit(worker, now_, Kind::recv, {0, kDriver, index});
@@ -149,6 +145,27 @@ class TaskWriter {
       to = std::min(end, window_start(window_at(from) + 1));
       const auto pause = static_cast<std::uint64_t>(static_cast<double>(to - from) * task.collecting / task.length());
       emit(worker, from, traces::kSign, {segment::sign_number(&segment::Vitals::runtime_pause_ns), 0, pause});
+    }
+  }
+
+  // Returns whether it is new.
+  bool add_slot(WorkerId worker, std::uint32_t index) {
+    if (!living_.emplace(worker, index).second) return false;
+    const Executor& executor = app_.executors[index];
+    trace_.name(worker, {fmt::format("executor {} slot {}", executor.id, worker % kSlotNumbers),
+                         "executor-" + executor.id, executor.host});
+    return true;
+  }
+
+  // Slots that get no task show that a stage has too few.
+  void add_idle_slots() {
+    for (std::uint32_t index = 0; index < app_.executors.size(); ++index) {
+      const Executor& executor = app_.executors[index];
+      if (executor.added > now_ || (executor.removed != 0 && executor.removed <= now_)) continue;
+      for (WorkerId slot = 0; slot < std::min<WorkerId>(executor.slots, kSlotNumbers - 1); ++slot) {
+        const WorkerId worker = first_number(executor, index) + slot;
+        if (add_slot(worker, index)) emit(worker, now_, Kind::wait);
+      }
     }
   }
 

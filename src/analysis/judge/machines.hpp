@@ -1,0 +1,29 @@
+// What each process loses to its machine, by its vital signs alone.
+//
+// A thread that waits for a core, or is throttled, paused or collected, for a part p of its busy time takes 1 / (1 - p)
+// times as long over any work. That needs no records, no run that has ended and no comparable work elsewhere, and it is
+// far steadier than a cost. All figures are sums over a process's workers, so its threads cannot take turns.
+#pragma once
+
+#include "analysis/judge/case.hpp"
+
+namespace holdup::analysis {
+
+// Of one worker in a process that loses clearly more than the job's others do, and than they usually do.
+struct MachineLoss {
+  WorkerId worker = 0;
+  Ratio part = 0, typical = 0;  // of its busy time, and of a typical process's
+  Bias bias;                    // of its process
+  Cause cause = Cause::unknown;
+  Ratio cause_part = 0;    // of the window
+  bool own_rival = false;  // as in Finding
+
+  Ratio factor() const { return ratio(kOne - typical, kOne - part); }
+};
+
+std::vector<MachineLoss> find_machine_losses(const Case& now);
+
+// For a window in which the job is well.
+void learn_machines(const Case& now, Past& next);
+
+}  // namespace holdup::analysis

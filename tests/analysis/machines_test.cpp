@@ -1,0 +1,98 @@
+// What a process loses to its machine, and workers that take turns at being slow.
+#include <gmock/gmock.h>
+
+#include "analysis/tasks.hpp"
+
+namespace holdup::analysis::jobs {
+namespace {
+
+using segment::Vitals;
+using testing::Each, testing::ElementsAre, testing::HasSubstr, testing::Not;
+
+constexpr Nanos kMachineChanges = ms(12'000);
+
+// Each two ranks are a process, and each two processes are on a host.
+void place_in_pairs(Script& script, WorkerId ranks) {
+  for (WorkerId id = 0; id < ranks; ++id)
+    script[id].names = {.process = "p" + std::to_string(id / 2), .host = "h" + std::to_string(id / 4)};
+}
+
+void sign_slices(Script& script, int windows, const std::function<Vitals(WorkerId, Nanos)>& signs) {
+  for (WorkerId id = 0; id < script.actors().size(); ++id) {
+    for (Nanos now = 0; now < windows * kSecond; now += kSliceLength) script[id].vitals[now] = signs(id, now);
+  }
+}
+
+// The different kinds, places and causes that these windows name.
+std::set<std::string> places_named(const std::vector<Json>& all, std::size_t first) {
+  std::set<std::string> found;
+  for (const Json& report : std::span(all).subspan(first)) {
+    const Json& verdict = report["verdict"];
+    std::string place = verdict["kind"];
+    for (const char* field : {"host", "process", "worker", "cause"})
+      place += verdict.contains(field) ? " " + verdict[field].dump() : "";
+    std::erase(place, '"');
+    found.insert(place);
+  }
+  return found;
+}
+
+TEST(Machines, AThrottledExecutorIsNamedBeforeAnyOfItsTasksHasEnded) {
+  Script script = Tasks{.usual = ms(20'000), .counts = Tasks::Counts::last}.write(8);
+  sign_slices(script, 8, [](WorkerId id, Nanos) {
+    return id == 0   ? Vitals{.cpu_ns = 0, .run_queue_ns = 0}
+           : id == 2 ? Vitals{.cpu_ns = ms(40), .run_queue_ns = ms(60), .throttled_ns = ms(60)}
+                     : Vitals{.cpu_ns = ms(98), .run_queue_ns = ms(2)};
+  });
+  EXPECT_THAT(places_named(reports(script, 8), 3), ElementsAre("slow_worker host-2 executor-2 2 cpu_quota"));
+}
+
+// All wait for a core for a third of their time. Then the threads of p1 take turns at being the one that lacks it.
+std::vector<Json> with_a_crowded_process(Nanos cpu_each) {
+  const auto slowed = [](WorkerId id, Nanos now) { return now >= kMachineChanges && id == 2 + now / ms(3000) % 2; };
+  Script script = computing([&](WorkerId id, Nanos now) { return slowed(id, now) ? ms(32) : ms(20); }).write(30);
+  place_in_pairs(script, 8);
+  sign_slices(script, 30, [&](WorkerId id, Nanos now) {
+    if (now < kMachineChanges) return Vitals{.cpu_ns = ms(66), .run_queue_ns = ms(33)};
+    return id / 2 == 1 ? Vitals{.cpu_ns = cpu_each, .run_queue_ns = ms(100)}
+                       : Vitals{.cpu_ns = ms(42), .run_queue_ns = ms(20)};
+  });
+  return reports(script, 30);
+}
+
+TEST(Machines, AProcessThatLacksCoresIsNamedAndNotItsThreadsInTurn) {
+  const std::vector<Json> all = with_a_crowded_process(ms(42));
+  EXPECT_THAT(places_named(all, 14), ElementsAre("slow_worker h0 p1 cpu_contention"));
+  EXPECT_EQ(all.back()["verdict"]["restart_helps"], true);
+}
+
+TEST(Machines, OneThatGetsAsMuchCpuTimeAsEverIsItsOwnRival) {
+  const std::vector<Json> all = with_a_crowded_process(ms(70));
+  EXPECT_THAT(places_named(all, 14), ElementsAre("slow_worker h0 p1 cpu_contention"));
+  EXPECT_EQ(all.back()["verdict"]["restart_helps"], false);
+  EXPECT_THAT(all.back()["verdict"]["advice"], HasSubstr("Spread the job's workers"));
+}
+
+TEST(Machines, ProcessesThatAllWaitForCoresAccuseNobody) {
+  Script script = computing([](WorkerId, Nanos) { return ms(20); }).write(30);
+  place_in_pairs(script, 8);
+  sign_slices(script, 30, [](WorkerId id, Nanos now) {
+    const Nanos queued = ms(45 + mix(id / 2, now / kSecond) % 10);
+    return Vitals{.cpu_ns = ms(99) - queued, .run_queue_ns = queued};
+  });
+  EXPECT_THAT(places_named(reports(script, 30), 0), ElementsAre("none"));
+}
+
+TEST(Turns, RanksOfOneHostThatAreSlowInTurnPointToThatHost) {
+  const auto work = [](WorkerId id, Nanos now) {
+    const bool starves = now >= kMachineChanges && id == 4 + now / ms(2000) % 4;
+    return std::vector<Piece>{{"load", starves ? ms(120) : ms(2), 0, "loader"}, {"train", ms(60), 100}};
+  };
+  Script script = Ranks{work, 12}.write(44);
+  for (WorkerId id = 0; id < 12; ++id)
+    script[id].names = {.process = "p" + std::to_string(id), .host = "h" + std::to_string(id / 4)};
+  EXPECT_THAT(places_named(reports(script, 44), 21), ElementsAre("slow_dependency h1 blocked"));
+}
+
+}  // namespace
+}  // namespace holdup::analysis::jobs
