@@ -62,13 +62,13 @@ class Orders:
 
 @functools.cache
 def build_agent() -> None:
+    if not shutil.which("micromamba"):
+        pytest.skip("needs micromamba")
     subprocess.run([ROOT / "adapters/flink/build"], check=True)
 
 
 @pytest.fixture(scope="module", params=VERSIONS)
 def orders(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Orders]:
-    if not shutil.which("micromamba"):
-        pytest.skip("needs micromamba")
     build_agent()
     directory = tmp_path_factory.mktemp("flink")
     with Cluster(directory / "cluster") as cluster:
