@@ -3,8 +3,11 @@
 from __future__ import annotations
 
 import os
+import re
 import subprocess
 import sys
+import time
+from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -28,10 +31,23 @@ CHECKPOINT_S = 5
 LIBRARY = "libholdup.so"
 
 
-@dataclass
-class Checkpoints:
-    disk: Disk
-    failures: Callable[[], int]  # by the engine's own count
+@dataclass(frozen=True)
+class FlinkJob:
+    """What Flink itself counts, and where it keeps its checkpoints."""
+
+    cluster: PlacedFlink
+    id: str
+    checkpoints: Disk
+
+    def failed_checkpoints(self) -> int:
+        return int(self.cluster.rest(f"/jobs/{self.id}/checkpoints")["counts"]["failed"])
+
+    def records_taken(self, stage: str) -> Counter[int]:
+        """By subtask, counted from 1, in the first vertex that the regular expression finds."""
+        vertex = next(vertex for vertex in self.cluster.vertices(self.id) if re.search(stage, vertex["name"]))
+        time.sleep(1)  # Asking has made the JobManager fetch the counts afresh.
+        subtasks = self.cluster.rest(f"/jobs/{self.id}/vertices/{vertex['id']}")["subtasks"]
+        return Counter({subtask["subtask"] + 1: subtask["metrics"]["read-records"] for subtask in subtasks})
 
 
 @dataclass
@@ -42,7 +58,7 @@ class Launch:
     program: Program
     load: str
     processes: list[subprocess.Popen[bytes]] = field(default_factory=list)
-    checkpoints: Checkpoints | None = None
+    flink: FlinkJob | None = None
 
     @property
     def job(self) -> str:
@@ -73,6 +89,8 @@ class Launch:
 
     def start(self, draw: Random) -> None:
         self.directory.mkdir()
+        for machine in self.lab.machines:
+            machine.take_precedence()
         os.environ.update(
             DRILL_INPUT=str(self.lab.directory / "input"),
             DRILL_DATA=str(self.directory),
@@ -111,13 +129,14 @@ def flink(launch: Launch) -> None:
         "taskmanager.memory.managed.size": "256m",
         "execution.checkpointing.interval": f"{CHECKPOINT_S}s",
         "execution.checkpointing.tolerable-failed-checkpoints": 1000,
+        "metrics.fetcher.update-interval": "1s",
         **program.settings,
     }
     options = ["-Xmx1536m", "-XX:ActiveProcessorCount=2"]
     cluster = PlacedFlink(launch.lab, launch.directory, jar, settings, program.slots, options, program.version)
     job_id = cluster.__enter__().submit(launch.job, Path(source).stem, *arguments)
     launch.processes += [cluster.job_manager, *cluster.task_managers.values()]
-    launch.checkpoints = Checkpoints(disk, lambda: int(cluster.rest(f"/jobs/{job_id}/checkpoints")["counts"]["failed"]))
+    launch.flink = FlinkJob(cluster, job_id, disk)
 
 
 def spark(launch: Launch) -> None:

@@ -18,6 +18,7 @@ from machines import Machine
 from program import FLAT_OUT, OwnFault, Program
 
 MEASURED_S = 4  # of a machine's use, before a limit is set to a part of it
+SLOWEST_CARD_KBIT_S = 1000  # A slower one would mostly hold up holdup's own events.
 CHECKPOINTS = "failing-checkpoints"
 NOWHERE: Json = dict.fromkeys(("worker", "process", "host"))
 
@@ -32,6 +33,10 @@ class Drill:
     @property
     def in_network(self) -> bool:
         return "slow_network" in self.fault.kinds
+
+    @property
+    def is_hot_key(self) -> bool:
+        return self.fault.kinds == ("skew",) and self.fault.everywhere
 
     def answer(self, victim: Machine, reports: list[Json]) -> Json:
         """`accept` has the right verdicts, and `places` the right suspects. `reports` supply only names and numbers."""
@@ -53,6 +58,13 @@ class Drill:
         if self.fault.also:
             kinds.append({"kind": self.fault.also[0], "cause": self.fault.also[1]})
         return {"accept": [kind | place for kind in kinds for place in places], "places": places, "machine": machine}
+
+
+def narrowed(answer: Json, subtask: int, reports: list[Json]) -> Json:
+    """An answer that names a worker must name one with this number in its stage."""
+    rows = (row for report in reports for row in report["workers"])
+    workers = sorted({row["worker"] for row in rows if re.search(rf" \({subtask}/\d+\)$", row.get("name", ""))})
+    return {key: [pattern | {"worker": [*workers, None]} for pattern in answer[key]] for key in ("accept", "places")}
 
 
 def places_on(machine: Machine, reports: list[Json]) -> list[Json]:
@@ -78,9 +90,10 @@ def slow_card(lab: Lab, victim: Machine, draw: Random) -> Iterator[str]:
         )
         return float(link["stats64"]["rx"]["bytes"] + link["stats64"]["tx"]["bytes"]) / 2 * 8 / 1000
 
-    used, share = rate_of(kilobits, MEASURED_S), draw.uniform(0.4, 0.7)
-    lab.network.throttle(victim.number, round(used * share))
-    yield f"a card that carries {share:.0%} of the {used / 1000:.1f} Mbit/s that it did each way"
+    used = rate_of(kilobits, MEASURED_S)
+    limit = max(SLOWEST_CARD_KBIT_S, round(used * draw.uniform(0.4, 0.7)))
+    lab.network.throttle(victim.number, limit)
+    yield f"a card of {limit / 1000:.1f} Mbit/s each way, where it carried {used / 1000:.1f}"
     lab.network.unthrottle(victim.number)
 
 
@@ -92,10 +105,10 @@ def slow_database(lab: Lab, victim: Machine, draw: Random) -> contextlib.Abstrac
 def full_checkpoint_storage(launch: Launch | None) -> Injection:
     @contextlib.contextmanager
     def inject(lab: Lab, victim: Machine, draw: Random) -> Iterator[str]:
-        assert launch and launch.checkpoints
-        launch.checkpoints.disk.fill()
+        assert launch and launch.flink
+        launch.flink.checkpoints.fill()
         yield "the checkpoints' disk is full"
-        launch.checkpoints.disk.free()
+        launch.flink.checkpoints.free()
 
     return inject
 

@@ -8,14 +8,13 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 
 from counters import Counters
-from dues import HEALTHY, SECOND_NS, intervals
+from dues import HEALTHY, MOST_STEAL, SECOND_NS, disturbed, intervals
 from local_cluster import Json
 
 COSTLY = 0.2  # of the throughput: a fault that costs as much is owed an answer
 SETTLING_S = 3
 STEADY_SPAN_S = 15
 MOST_LAG_S = 2  # of input that waits, in a job that keeps up
-MOST_STRANGERS = 0.15  # of a machine's core
 
 
 def allowance_s(seconds: float, step_s: float) -> float:
@@ -33,11 +32,6 @@ def windows_in(start: float, end: float) -> range:
 
 def is_costly(fault: Json) -> bool:
     return bool(fault["accept"]) and (fault["loss"] >= COSTLY or fault.get("failed_checkpoints", 0) > 0)
-
-
-def is_disturbed(fault: Json) -> bool:
-    """Whether other work on the machines' cores was a second fault, so that the right answer is not known."""
-    return bool(fault["strangers"] > MOST_STRANGERS)
 
 
 @dataclass(frozen=True)
@@ -66,7 +60,7 @@ class Yardstick:
         return self.loss(at - max(SETTLING_S, self.step_s), at) < COSTLY
 
 
-def harm_of(fault: Json, counters: Counters, strangers: Mapping[int, float]) -> Json:
+def harm_of(fault: Json, counters: Counters, steal: Mapping[int, float]) -> Json:
     """`owed_from` is the first window that is owed the answer: the job has had time to show the loss, and shows it."""
     start, end = span(fault)
     yardstick = Yardstick(counters, (fault["calm_from_ns"] / SECOND_NS, start))
@@ -78,12 +72,12 @@ def harm_of(fault: Json, counters: Counters, strangers: Mapping[int, float]) -> 
         "loss": round(yardstick.loss(start + SETTLING_S, end), 3),
         "settled_loss": round(yardstick.loss((start + end) / 2, end), 3),  # once the buffers have filled or drained
         "owed_from": next(shown, late.stop),
-        "strangers": round(statistics.fmean(strangers.get(w, 0) for w in windows_in(start, end)), 3),
+        "steal": round(statistics.fmean(steal.get(w, 0) for w in windows_in(start, end)), 3),
     }
 
 
-def healthy_windows(truth: Json, counters: Counters, strangers: Mapping[int, float]) -> list[int]:
-    """Those after the warm-up with no fault, no recovery, no stranger on a core and no loss of unknown cause."""
+def healthy_windows(truth: Json, counters: Counters, steal: Mapping[int, float]) -> list[int]:
+    """Those after the warm-up with no fault, no recovery, no core stolen and no loss of unknown cause."""
     steady = windows_in(truth["warm_ns"] / SECOND_NS, truth["to_ns"] / SECOND_NS)
     stretches = [[steady.start, steady.stop]]
     for fault in truth["faults"]:
@@ -102,19 +96,19 @@ def healthy_windows(truth: Json, counters: Counters, strangers: Mapping[int, flo
         window
         for start, end in stretches
         for window in range(start, end)
-        if strangers.get(window, 0) <= MOST_STRANGERS and is_fine(window, start, end)
+        if steal.get(window, 0) <= MOST_STEAL and is_fine(window, start, end)
     ]
 
 
-def completed(plan: Json, counters: Counters, strangers: Mapping[int, float]) -> Json:
+def completed(plan: Json, counters: Counters, steal: Mapping[int, float]) -> Json:
     """`plan` with each fault's harm, the `intervals` that are owed an answer, and the job's counts for each second."""
-    truth: Json = plan | {"faults": [fault | harm_of(fault, counters, strangers) for fault in plan["faults"]]}
+    truth: Json = plan | {"faults": [fault | harm_of(fault, counters, steal) for fault in plan["faults"]]}
     everything = windows_in(truth["from_ns"] / SECOND_NS, truth["to_ns"] / SECOND_NS)
-    warm_up = [w for w in everything if w * SECOND_NS < truth["warm_ns"] and strangers.get(w, 0) <= MOST_STRANGERS]
+    warm_up = [w for w in everything if w * SECOND_NS < truth["warm_ns"] and steal.get(w, 0) <= MOST_STEAL]
     owed = intervals(warm_up, {"healthy": True, "warm_up": True, "accept": HEALTHY})
-    owed += intervals(healthy_windows(truth, counters, strangers), {"healthy": True, "accept": HEALTHY})
+    owed += intervals(healthy_windows(truth, counters, steal), {"healthy": True, "accept": HEALTHY})
     for fault in truth["faults"]:
-        if is_costly(fault) and not is_disturbed(fault):
+        if is_costly(fault) and not disturbed(fault):
             fields = {"healthy": False, "fault": fault["name"], "accept": fault["accept"]}
             owed += intervals(windows_in(fault["owed_from"], span(fault)[1]), fields)
     counts = {"throughput": [round(counters.throughput(w, w + 1), 2) for w in everything]}

@@ -2,12 +2,14 @@
 
 from __future__ import annotations
 
+import contextlib
 import json
 import math
 import re
 import subprocess
 import threading
 import time
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from random import Random
@@ -16,7 +18,7 @@ import losses
 from counters import Counters
 from dues import SECOND_NS
 from engines import CHECKPOINT_S, Launch
-from injections import CHECKPOINTS, Drill, drills_of
+from injections import CHECKPOINTS, Drill, drills_of, narrowed
 from local_cluster import BINARY, Json, wait_for
 from marks import BUNDLE
 
@@ -36,14 +38,14 @@ class Plan:
 
 
 class Observer:
-    """Notes when each report arrives, what the alert's clock says, and how much of the cores goes to strangers."""
+    """Notes when each report arrives, what the alert's clock says, and how much of a core the hypervisor takes."""
 
     def __init__(self, launch: Launch) -> None:
         self._launch = launch
         self.reports: list[Json] = []
         self.delays_s: dict[int, float] = {}  # from each window's end
         self.harmed_seconds: dict[int, float] = {}  # once that window was the latest
-        self.strangers: dict[int, float] = {}
+        self.steal: dict[int, float] = {}
         for work in (self._follow, self._sample):
             threading.Thread(target=work, daemon=True).start()
 
@@ -58,13 +60,12 @@ class Observer:
     def _sample(self) -> None:
         lab = self._launch.lab
         while True:
-            began, before = time.time(), [machine.own_seconds() for machine in lab.machines]
+            began, before = time.time(), [machine.steal_seconds() for machine in lab.machines]
             metrics = lab.peers[0].get("/metrics").body.decode()
             if self.reports and (clock := re.search(r"^holdup_harmed_seconds\{.*\} (\S+)$", metrics, re.MULTILINE)):
                 self.harmed_seconds[self.reports[-1]["window"]] = float(clock[1])
             time.sleep(1 - time.time() % 1)
-            own = min(machine.own_seconds() - then for machine, then in zip(lab.machines, before))
-            self.strangers[int(began)] = min(1, max(0, 1 - own / (time.time() - began)))
+            self.steal[int(began)] = max(machine.steal_seconds() - then for machine, then in zip(lab.machines, before))
 
 
 class Recording:
@@ -110,24 +111,36 @@ class Recording:
         self._known["warm_ns"] = time.time_ns()
 
     def _suffer(self, name: str, drill: Drill, calm: tuple[float, float], lasting: bool) -> Json:
-        lab, checkpoints = self._launch.lab, self._launch.checkpoints
+        lab = self._launch.lab
         victim = self._draw.choice(lab.machines)
         fault: Json = {"name": name, "lasting": lasting, "calm_from_ns": round(calm[0] * SECOND_NS)}
         fault |= {} if drill.fault.everywhere or not drill.fault.kinds else {"victim": victim.name}
         fault |= drill.answer(victim, self._observer.reports[-60:])
         self._known["faults"].append(fault)
         self._write(self._known)  # The answer is on disk before the fault begins.
-        failures = checkpoints.failures if checkpoints and name == CHECKPOINTS else None
-        failed = failures() if failures else 0
         seconds = max(LASTING_S if lasting else self._plan.fault_s, LEAST_STEPS * self._counters.step_s(*calm))
         self._wait(self._draw.random())  # so that it begins anywhere in a window
-        with drill.fault.inject(lab, victim, self._draw) as strength:
+        with self._counted_by_flink(fault, drill), drill.fault.inject(lab, victim, self._draw) as strength:
             fault |= {"strength": strength, "from_ns": time.time_ns()}
             self._wait(seconds)
             fault["to_ns"] = time.time_ns()
-        if failures:
-            fault |= {"failed_checkpoints": failures() - failed, "step_s": CHECKPOINT_S}
         return fault
+
+    @contextlib.contextmanager
+    def _counted_by_flink(self, fault: Json, drill: Drill) -> Iterator[None]:
+        """Adds what only Flink's own counts can tell: how many checkpoints failed, or who got a hot key."""
+        flink = self._launch.flink
+        if flink and fault["name"] == CHECKPOINTS:
+            failed = flink.failed_checkpoints()
+            yield
+            fault |= {"failed_checkpoints": flink.failed_checkpoints() - failed, "step_s": CHECKPOINT_S}
+        elif flink and drill.is_hot_key:
+            taken = flink.records_taken(drill.stage)
+            yield
+            ((subtask, _),) = (flink.records_taken(drill.stage) - taken).most_common(1)
+            fault |= narrowed(fault, subtask, self._observer.reports)
+        else:
+            yield
 
     def _recover(self, fault: Json, yardstick: losses.Yardstick, most_s: float) -> None:
         """A job that is flat out may never get its earlier pace back, so the run goes on at whatever pace it has."""
@@ -154,7 +167,7 @@ class Recording:
             "harmed_seconds": [observer.harmed_seconds.get(window) for window in range(first, end)],
         }
         known = self._known | {"to_ns": end * SECOND_NS, "live": live}
-        self._write(losses.completed(known, self._counters, dict(observer.strangers)))
+        self._write(losses.completed(known, self._counters, dict(observer.steal)))
 
     def _write(self, known: Json) -> None:
         lines = ",\n".join(f"{json.dumps(key)}: {json.dumps(value)}" for key, value in known.items())

@@ -204,3 +204,5 @@ if __name__ == "__main__":
     except ValueError as refusal:
         print(refusal, file=sys.stderr)
         sys.exit(2)
+    except KeyboardInterrupt:
+        sys.exit(128 + signal.SIGINT)

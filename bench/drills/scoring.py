@@ -11,9 +11,9 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from dues import HEALTHY, SECOND_NS
+from dues import HEALTHY, SECOND_NS, disturbed
 from local_cluster import Json
-from losses import COSTLY, SETTLING_S, allowance_s, is_costly, is_disturbed, span, windows_in
+from losses import COSTLY, SETTLING_S, allowance_s, is_costly, span, windows_in
 from marks import fits, reports_of, windows_of
 
 NAMED_S, SUSPECTED_S, PAGE_S = 10, 3, 60
@@ -34,7 +34,7 @@ class FaultMark:
 
     @property
     def is_owed(self) -> bool:
-        return is_costly(self.fault) and not is_disturbed(self.fault)
+        return is_costly(self.fault) and not disturbed(self.fault)
 
     @property
     def is_named(self) -> bool:
@@ -143,7 +143,7 @@ class Grader:
         for fault in self._truth["faults"]:
             start, end = span(fault)
             if start - 1 < window < end + allowance_s(SETTLING_S, fault["step_s"]):
-                if is_disturbed(fault):
+                if disturbed(fault):
                     return False
                 sick += fault["machine"]
         verdict = self._verdict(window)
@@ -167,7 +167,7 @@ def fault_line(mark: FaultMark) -> str:
     head = f"  {fault['name'] + '*' * fault['lasting']:21}{fault.get('victim', '').partition('.')[0]:9}"
     head += f"loss {fault['loss']:4.0%}  "
     if not mark.is_owed:
-        reason = "disturbed" if is_disturbed(fault) else "mild" if fault["accept"] else "harmless"
+        reason = "disturbed" if disturbed(fault) else "mild" if fault["accept"] else "harmless"
         return f"{head}{reason}, so not graded  [{most_said(mark.said)}]"
     named, suspected = (f"{s:4.1f} s" if s < math.inf else " never" for s in (mark.named_s, mark.suspected_s))
     words = [f"named {named} {'ok  ' if mark.is_named else 'MISS'}"]

@@ -11,6 +11,13 @@ from control_groups import UNIFIED, group_path, limit_group, remove_group
 from hosts import Network
 from local_cluster import cpu_seconds
 
+PRECEDENCE = 25  # times the usual weight; a rival may have four times that, which is the most that the kernel allows
+
+
+def weigh(group: Path, weight: float) -> None:
+    name, usual = ("cpu.weight", 100) if UNIFIED else ("cpu.shares", 1024)
+    (group / name).write_text(str(round(weight * usual)))
+
 
 def groups_of(prefix: str, machine: int) -> list[Path]:
     """Those of its CPU, its CPU's accounting and its memory, which may be one and the same."""
@@ -41,6 +48,7 @@ class Machine:
         (idle / "cpu.idle").write_text("1")
         self._spinners: list[subprocess.Popen[bytes]] = []
         self._spin_in(idle)
+        self._weight = 1
         self._rival = group_path("cpu", f"{cgroup_prefix}-rival")
 
     def _spin_in(self, group: Path) -> subprocess.Popen[bytes]:
@@ -50,9 +58,13 @@ class Machine:
 
     def start_rival(self, weight: float) -> subprocess.Popen[bytes]:
         """It competes for the core, with `weight` times the machine's own claim to it."""
-        name, usual = ("cpu.weight", 100) if UNIFIED else ("cpu.shares", 1024)
-        (self._rival / name).write_text(str(round(weight * usual)))
+        weigh(self._rival, weight * self._weight)
         return self._spin_in(self._rival)
+
+    def take_precedence(self) -> None:
+        """From now on, work that strays onto the core gets little but its idle time."""
+        self._weight = PRECEDENCE
+        weigh(self._cpu, self._weight)
 
     def launcher(self) -> list[str]:
         """What to put before a command to run it here."""

@@ -38,7 +38,7 @@ def losing(loss: float) -> Callable[[float], float]:
     return lambda at: 1000 * (1 - loss if ONSET < at < OVER else 1)
 
 
-def truth_of(counters: Counters, harmed: range = range(0), strangers: float = 0) -> Json:
+def truth_of(counters: Counters, harmed: range = range(0), steal: float = 0) -> Json:
     """The alert's clock gains a second with each window in `harmed`."""
     fault = {
         "name": "quota",
@@ -54,7 +54,7 @@ def truth_of(counters: Counters, harmed: range = range(0), strangers: float = 0)
     clock = [sum(second <= window for second in harmed) for window in range(FIRST, LAST)]
     plan = {"from_ns": FIRST * SECOND_NS, "warm_ns": WARM * SECOND_NS, "to_ns": LAST * SECOND_NS, "faults": [fault]}
     live = {"delay_s": [DELAY_S] * (LAST - FIRST), "harmed_seconds": clock}
-    return losses.completed(plan | {"live": live}, counters, dict.fromkeys(range(ONSET, OVER), strangers))
+    return losses.completed(plan | {"live": live}, counters, dict.fromkeys(range(ONSET, OVER), steal))
 
 
 def marks_of(known: Json, changed: dict[int, Json], **fields: object) -> scoring.Marks:
@@ -130,9 +130,9 @@ def test_a_page_takes_a_minute_of_the_faults_own_or_of_health(tmp_path: Path) ->
     assert (marks.faults[0].paged, marks.false_pages) == (True, 1)
 
 
-@pytest.mark.parametrize("loss, strangers", [(0.15, 0), (0.5, 0.3)])
-def test_a_mild_or_disturbed_fault_is_owed_nothing(tmp_path: Path, loss: float, strangers: float) -> None:
-    known = truth_of(counted(tmp_path, done=losing(loss)), strangers=strangers)
+@pytest.mark.parametrize("loss, steal", [(0.15, 0), (0.5, 0.3)])
+def test_a_mild_or_disturbed_fault_is_owed_nothing(tmp_path: Path, loss: float, steal: float) -> None:
+    known = truth_of(counted(tmp_path, done=losing(loss)), steal=steal)
     assert all(interval["healthy"] for interval in known["intervals"])
     assert missed(marks_of(known, dict.fromkeys(range(ONSET, OVER), NONE))) == []
 

@@ -1,0 +1,26 @@
+"""Grades recorded drills in every window. bench/drills/record-for-gate makes them again."""
+
+from pathlib import Path
+
+import pytest
+import scoring
+from local_cluster import ROOT
+from marks import fits, verdicts_of, windows_of
+
+RECORDINGS = sorted((ROOT / "tests/data/drills").iterdir())
+pytestmark = pytest.mark.parametrize("folder", RECORDINGS, ids=lambda folder: folder.name)
+
+
+def test_every_window_of_a_fault_has_the_right_answer(folder: Path) -> None:
+    truth, verdicts = scoring.read_truth(folder), verdicts_of(folder)
+    owed = [interval for interval in truth["intervals"] if not interval["healthy"]]
+    assert owed, "every fault was too mild or was disturbed, so the recording proves nothing"
+    for interval in owed:
+        for window in windows_of(interval):
+            assert fits(verdicts[window], interval["accept"]), (interval["fault"], window, verdicts[window])
+
+
+def test_no_healthy_window_has_a_confirmed_finding_and_no_restart_is_wrong(folder: Path) -> None:
+    marks = scoring.grade(folder)
+    assert marks.healthy["all"] >= 20
+    assert (marks.healthy["confirmed"], marks.wrong_restarts) == (0, []), scoring.lines(marks)
