@@ -144,3 +144,16 @@ What the misses have in common:
 `bench/drills/record-for-gate` made four, with main's adapters after the Flink agent's new measures. I chose programs and faults that the first results suggested would be right in every window, so they guard against regressions and say nothing of the rate.
 Payments, Leaders and the network faults should join them once they are answered rightly. The first recording of `spark-kmeans` had only `pauses`, which cost 12% and so was owed nothing; I changed its faults to `frozen` and `rival`.
 The test first demanded that every fault be costly, and the rival in `visits` cost 19%. Before it landed I made that "at least one", as how hard a fault hits is no property of holdup.
+
+## Three short runs of main, seed 2
+
+Payments had main as it was just after the Flink agent's new measures, and the other two had main some twenty minutes later, with 35341eab, which places a harm by vital signs.
+
+| run | fault | loss | named | healthy seconds |
+|---|---|---|---|---|
+| `payments:flat-out` | hot key | 45% | 10.2 s | of 89, 1 confirmed and 19 leads; before the new agent, 88 and 39 of 135 |
+| | slow database | 44% | never, with 8 all-clears | |
+| `visits:waves` | failing checkpoints | none | 1.0 s | of 71, none |
+| | dearer records | just under 20% | not graded | |
+| `features` | slow card | 70% | 3.0 s | of 57, none |
+| | hot key | 43% | 6.1 s | |
