@@ -29,6 +29,7 @@ class Usage(NamedTuple):
     began_s: float
     seconds: float
     cpu_s: float
+    largest_process_mb: int
 
 
 class Results:

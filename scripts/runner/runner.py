@@ -115,7 +115,7 @@ class Runner:
                 file.write(report.read_bytes())
                 status = 1
         done = Done(status, log, self.elapsed_s() - began_s, usage.ru_utime + usage.ru_stime)
-        self.results.usages.append(Usage(stage, name, began_s, done.seconds, done.cpu_s))
+        self.results.usages.append(Usage(stage, name, began_s, done.seconds, done.cpu_s, usage.ru_maxrss >> 10))
         if status == 0:
             await asyncio.to_thread(shutil.rmtree, temporary, ignore_errors=True)
         return done

@@ -18,13 +18,13 @@ def search(model: Path, directory: Path, *defines: str) -> str:
     ).stdout
 
 
-@pytest.mark.parametrize("model", MODELS, ids=lambda model: model.stem)
+@pytest.mark.parametrize("model", MODELS, ids=[model.stem for model in MODELS])
 def test_the_rule_holds_in_every_state(model: Path, tmp_path: Path) -> None:
     result = search(model, tmp_path)
     assert "errors: 0" in result and "too small" not in result and "not completed" not in result, result
 
 
-@pytest.mark.parametrize("model", MODELS, ids=lambda model: model.stem)
+@pytest.mark.parametrize("model", MODELS, ids=[model.stem for model in MODELS])
 def test_the_rule_lets_a_job_recover(model: Path, tmp_path: Path) -> None:
     assert "assertion violated" in search(model, tmp_path, "WITNESS")
 

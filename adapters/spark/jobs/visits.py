@@ -8,7 +8,7 @@ import time
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
-from pyspark import SparkContext  # type: ignore[import]
+from pyspark import SparkContext
 
 FAULTS = Path(sys.argv[1])
 VISITS, USERS, PARTITIONS = 24_000, 5_003, 9

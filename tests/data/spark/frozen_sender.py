@@ -6,7 +6,7 @@ import time
 from collections.abc import Iterable
 from pathlib import Path
 
-from pyspark import SparkContext  # type: ignore[import]
+from pyspark import SparkContext
 
 
 def executor_and_its_process(_: Iterable[int]) -> list[tuple[int, tuple[str, int]]]:

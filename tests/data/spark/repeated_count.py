@@ -1,6 +1,6 @@
 """Repeats one action for longer than the JVM keeps its first way of calling by reflection."""
 
-from pyspark.sql import SparkSession  # type: ignore[import]
+from pyspark.sql import SparkSession
 
 spark = SparkSession.builder.getOrCreate()
 for _ in range(20):

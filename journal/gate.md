@@ -1,0 +1,103 @@
+# A gate of twenty minutes
+
+## The problem
+
+At 91d9e291, `scripts/test` took 50 minutes on 32 cores and had failed two of its last five runs, mostly on timing. Its stages ran in turn. Seven builds ran at once with no bound on memory, and the demo's build alone took an hour of CPU. A study estimated where the time went, and proposed most of what follows.
+
+All figures below are from a 32-core machine that eight other builds shared, at a load of 50 to 100. So CPU seconds are somewhat high, and wall times mean little.
+
+## Compiling
+
+One unit of eight files took this many seconds of CPU:
+
+| flags | `src/peer` | `tests/peer` |
+|---|---|---|
+| only the syntax | 10 | 12 |
+| `-Og` | 19 | 23 |
+| `-O1` | 23 | 30 |
+| `-O2` | 29 | 39 |
+| `-O3` | 31 | 45 |
+| ASan and UBSan, `-O0` | 40 | 47 |
+| ASan and UBSan, `-Og` | 41 | 50 |
+| ASan and UBSan, `-O1` | 60 | 77 |
+
+- Ten seconds of each unit go to parsing the same headers, and more to instantiating the same templates. So units of 16 files are now the default in every build. All 16 files of `src/peer` take 47 s. `scripts/build` took 22.0 minutes of CPU from a clean clone with an empty cache, and its largest compiler took 1.6 GB.
+- I expected `-O2` to save much against `-O3`. It saves 7%, so the product keeps `-O3`.
+- Under sanitizers, tests' own files use `-Og`, which saves a third. `-O0` saves no more. The product's files stay at `-O1`, as the simulations spend their time there.
+- Units broke two things that replace one file's object at link time: `scripts/simulate-mutants` and `test_clang.py`. Both are mended.
+
+## Sharing the machine
+
+| option | why not |
+|---|---|
+| Phases in turn, as the study had | The real processes mostly wait: the Python tests took 75 minutes of CPU in 167 minutes of their own time. The cores would idle, and each phase would have a tail. |
+| A fixed `-j` for each build | The builds differ in length, so the last would have a third of the machine. |
+| One Ninja file over all builds | `build/` could then not be built by itself. |
+| A pipe of tokens, as in GNU Make | It has no priorities, and a killed compiler loses its token. |
+| pytest-xdist with more workers | Its groups ran 118 MPI tests in turn. It has no weights and no network for each worker, and cannot share a limit with the builds. |
+
+So one small scheduler in `scripts/runner/` has two pools. Compilers, clang-tidy and simulations take a slot each and run at idle priority. A compiler asks for its slot over a socket, from ccache's prefix, so a cache hit takes none. Real processes are let in by the cores that they usually keep busy, up to 85% of the machine, and the idle work gets what they leave.
+
+Two things I had wrong:
+
+- Priorities only hold within a session where the kernel groups tasks by session. So commands get a process group and not a session.
+- On the shared machine, idle priority starved my own compilers beside everybody else's `nice 19`. That does not matter on a machine that runs only the gate, but the gate is slow beside other heavy work.
+
+I considered a PID namespace for each process of tests, to clean up for certain. Open MPI and the JVM name files in `/tmp` and `/dev/shm` by process ids, which would then collide. So there is only a network namespace, and the process group is killed at the end.
+
+A CTest test's pass is kept by a hash of its program, `libholdup.so`, the tests' data and the installed packages. A clang-tidy unit's pass is kept by a hash of all that it includes. Python tests are never kept, as nearly all run `holdup`.
+
+## Steadiness
+
+I ran all Python tests once through the new runner, with 7 jobs on 5 cores that other builds also used. That is harsher than the gate's own conditions. 1,106 passed. Nine failed because that copy lacked the releases' samples or the new version. The other three:
+
+| test | cause | now |
+|---|---|---|
+| `test_promtool_accepts_the_metrics_and_the_rules` | It relied on an earlier test of its file having waited for a confirmed finding. | The fixture waits. |
+| `test_columns_are_written_without_a_misaligned_load` | Units, as above. | Mended. |
+| `test_an_incident_outlives_its_raw_events` | Its job of 1.4 million events a second fell over 6 s behind on starved cores, with peers' loops stalled for 0.95 s, so the stores never filled. | Unchanged. It and the other floods now count as a whole core. |
+
+**What still depends on real time.** The explicit limits and the live verdicts have moved. But real peers have a real grace of 6 s, so a test that expects a complete report fails if its job gets no core for that long. `test_found_lives.py`, `test_early.py` and `test_old_answers.py` also place their steps by the clock, with margins of 0.1 to 4 s. Some MPI tests compare CPU times. They stay in the gate, as nothing else there covers them on real processes, and they passed in the run above.
+
+## Where each check went
+
+`gate-lists/` has the names of the tests at 91d9e291, and in the gate and the soak after this change. No fault scenario's limits, timing, workload or seed changed. `upgrade_faults.py` takes the last release, which is now 91d9e291.
+
+The tests that are in neither later list were removed by other changes: 39 in `test_library_stops.py` with the guesses about how a process ends, and one case of `test_replay_says_what_differs` was renamed with the engine.
+
+**Only in the soak now:**
+
+| tests | part | what the gate has in their place |
+|---|---|---|
+| `test_the_demo_finds_its_straggler`, 6 | `live` | Each demo's job starts and its events arrive. The plain demo's exit status agrees with what it prints. |
+| `test_flink_clues.py`: the hot key, the slow line, the two services | `live` | `test_the_events_have_the_key_the_line_and_the_service` |
+| `test_a_slow_fetch_is_named_with_neither_a_backlog_nor_a_watermark` | `live` | The events of a slow fetch, in `test_a_slow_fetcher_waits_for_its_system_and_the_other_sources_wait_on_it` |
+| `test_reports_after_a_rest_come_within_ten_seconds` | `live` | The simulation's limits on delay after a rest |
+| `test_real_faults_*`, 3 | `live` | The same two faults, recorded, and graded in every window with no skip |
+| `test_upgrade.py`, `test_full_stores_of_the_last_release_*`, and the releases' versions | `releases` | `test_stored_releases.py`, on a crashed cluster of each of the five releases |
+| Under ThreadSanitizer: the seeds, and the cases of `accuracy`, `analysis`, `assembler`, `cost`, `early`, `formats`, `fuzz`, `holder`, `imports`, `peer` and `segment` | `tsan` | They still run under ASan. |
+| The optimised build, file by file | `files` | The build in units, which is now also what ships |
+
+**In both.** The gate makes every other assertion of these tests, and the soak makes all:
+
+| test | only in the soak | new in the gate |
+|---|---|---|
+| `test_clues.py`, the Python job | The verdict's key, line and service; the key in reports | The key and the stack with its service, in the events |
+| `test_dask.py`, the installed adapter | The slow worker and its line | The line in a sampled stack |
+| `test_example_is_diagnosed` in C++, Python and Java; three tests of `test_install.py` | The slow worker | The records of each worker's runs |
+| `test_flink.py`, the straggler | The verdict, its evidence, and `blocked` | The source's wait on the straggler |
+| `test_spark.py`, the packaged plugin | The slow executor, the partition and its line | The key and the line, in the events |
+| `test_lammps_straggler_is_named` | The rank | LAMMPS's operators, and the rank's process |
+| `test_it_names_a_slow_loader` | The verdict | The rank's wait for its loader |
+| `test_a_second_launch_is_refused_until_the_first_is_gone` | The straggler | |
+| `test_a_wait_in_a_chain_is_for_the_system_of_the_operator_that_waits` | The share in the first 3 s | It waits for that share |
+| `test_mpi.py`, two tests of polling | The lengths of the waits | That the waits are there |
+| `test_early.py`, one; `test_found_lives.py`, two; `test_a_store_that_is_too_small_still_lets_reports_go_on` | A limit on a delay | The last waits for the report |
+| `test_the_real_job_makes_the_events_that_it_is_asked_for` | The rate | |
+| `ForkGate.AForkDoesNotWaitForANameServer`, `Closing.TakesNoLongerThanItIsTold` | A limit on time, in the part `timed` | |
+
+`test_mpi_harmless.py` launched a job up to three times if `mpirun` itself crashed or hung, which it can after a rank's abort. The gate launches once. If the launcher dies, it then requires only that both runs failed. The soak keeps the three launches in `test_fatal_errors_end_the_program`.
+
+The seeds are the same, in tests of 15, or of 3 under sanitizers. Each test plays its first seed twice, so more seeds are checked for determinism than before.
+
+The soak also has what no gate ran: fresh seeds, every fault scenario with its own limits, fuzzing and the drills. Its threshold for seeds is 99.5%, as 30 of 8,750 failed at the last check of 91d9e291. The 95% for live tests is a choice, and not a measured rate.
