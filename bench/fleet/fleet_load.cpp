@@ -107,7 +107,7 @@ class Recorder {
 struct Source final : wire::Network {
   Source(Stage& stage, const std::string& job, const Json& shape)
       : name(job),
-        dialer(stage.loop, stage.credentials),
+        dialer(stage.loop, stage.credentials, wire::Role::source),
         courier(std::in_place, stage.loop, *this, options(stage, shape)) {
     for (WorkerId worker = 0; worker < shape.at("workers").get<WorkerId>(); ++worker)
       courier->open({worker, kLife}, window_start(shape.at("start")));
