@@ -7,6 +7,8 @@ The testers are models. [The known issues of 0.5.0](known-issues-of-0.5.0.md) na
 
 Each has a paragraph of its own, so that changes to two of them merge. When you close one, replace "Open" with "Fixed", and name the test that failed without the fix and the file that tells of it. Give the same kind of paragraph to an older bug that you close, in order of number, and delete its entry in `docs/known-issues.md`.
 
+**301, 305, 822.** A restore from disk images was not told from a power cut. Fixed by [an explicit command](../restoring.md), with `CopiesInTurn.LoseNothingSilentlyIfNobodySaysThatTheyWereRestored`, `Recovery.OfFiveADiskImageFromTheMomentOfAPromotionNeedsAnOperatorsWord` and `test_backups.py`.
+
 **1067.** More than a slice's stated limit could be acknowledged. Fixed, by [stating the limit that holds](1067-a-slices-limit-is-each-holders.md). `SliceLimit.*` reaches it.
 
 **1183.** A full disk shortened a third peer's history. [Fixed](1183-a-full-disk-seconded-the-floor.md), with `sim_upkeep_1420400106` and `Rooms.AFullDiskSecondsNothingThatLargerPeersCouldHold`.
@@ -89,7 +91,6 @@ These are open, the worst of each kind first.
 | bug | what is left |
 |---|---|
 | 309, 1105 | False `complete`. A new coordinator repeats an earlier vouch's block and means another process, which is listed for only 60 s. Or all processes fall silent after their coordinator has closed, and only some return. |
-| 301, 305, 822 | A restore from disk images is not told from a power cut. No fix has been tried. |
 | 1161 | Pins past full quotas can lack copies under Healthy. |
 | 343, 344, 348, 960, 963, 1002, 1003, 1064, 1121, 1195, 1197, 1242 | False all-clears or clean ends: small or gradual losses, an elastic job's lost sinks, 344's cut in SQL and its stop under high availability, mpi4py's `sys.exit` and `finally`, two forms of Flink's requests, one of `sigwait`, and Dask keys that name a tenant. |
 | 331, 332, 334 to 342, 345, 346, 519, 812, 964, 965, 967, 977, 1027, 1040, 1122, 1185, 1196, 1200 | Wrong or late answers, and pages for healthy jobs. Two of 96 traces miss the bar. No fix of 1122, 1185 or 1196 has been tried. |

@@ -141,8 +141,7 @@ Mirror::Mirror(wire::Loop& loop, ledger::Ledger& ledger) : loop_(loop), ledger_(
 
 bool Mirror::fresh() const { return loaded() && loop_.now() - answered_at_ < kFreshFor; }
 
-void Mirror::refuse(const std::string& reason, std::function<bool(const LedgerState&)> until) {
-  refuses_until_ = std::move(until);
+void Mirror::refuse(const std::string& reason) {
   refusal_ = "refusing the ledger: " + reason;
   spdlog::error("{}", refusal_);
 }
@@ -178,27 +177,7 @@ wire::Task<> Mirror::follow() {
       answered_at_ = loop_.now();
       if (update->revision > state_.revision) apply(*update);
     }
-    while (refuses_until_) co_await outwait_refusal();
   }
-}
-
-wire::Task<> Mirror::outwait_refusal() try {
-  LedgerState seen = state_;
-  while (!refuses_until_(seen)) {
-    const std::optional<ledger::Update> update = co_await ledger_.follow(seen.revision);
-    if (update && update->revision > seen.revision) {
-      apply_update(seen, *update);
-    } else {
-      co_await wire::sleep(loop_, kRetryPause);
-    }
-  }
-  refuses_until_ = nullptr;
-  refusal_.clear();
-  state_ = std::move(seen);
-  last_change_ = {.snapshot = true, .beyond_jobs = true};
-  announce_change();
-} catch (const std::exception& error) {
-  refuse(error.what());
 }
 
 void Mirror::apply(const ledger::Update& update) {
@@ -208,10 +187,6 @@ void Mirror::apply(const ledger::Update& update) {
     state_ = {};
     return refuse(error.what());
   }
-  announce_change();
-}
-
-void Mirror::announce_change() {
   for (const auto& listener : listeners_) listener();
   std::vector<wire::Promise<bool>> woken;
   std::erase_if(waiters_, [&](const auto& entry) {

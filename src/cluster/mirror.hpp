@@ -94,8 +94,8 @@ class Mirror {
   bool fresh() const;
   // Whether it is fresh, and knows where each job's reports end.
   bool takes_reports() const { return fresh() && state_.restored_revision == 0; }
-  // Stops following: this ledger is not one that the peer can trust. That is for good, or `until` that holds of it.
-  void refuse(const std::string& reason, std::function<bool(const LedgerState&)> until = nullptr);
+  // Stops following for good: this ledger is not one that the peer can trust.
+  void refuse(const std::string& reason);
   const std::string& refusal() const { return refusal_; }
   std::uint64_t home() const { return ledger_.home(); }
   // Whether a peer whose directory has that `home` is of another cluster, whatever its address.
@@ -118,8 +118,6 @@ class Mirror {
 
   wire::Task<> follow();
   void apply(const ledger::Update& update);
-  wire::Task<> outwait_refusal();
-  void announce_change();
 
   wire::Loop& loop_;
   ledger::Ledger& ledger_;
@@ -127,7 +125,6 @@ class Mirror {
   Change last_change_;
   Nanos answered_at_ = 0;
   std::string refusal_;
-  std::function<bool(const LedgerState&)> refuses_until_;
   std::vector<std::function<void()>> listeners_;
   std::map<std::uint64_t, Waiter> waiters_;
   std::uint64_t next_waiter_ = 0;

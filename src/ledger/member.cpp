@@ -21,9 +21,7 @@ constexpr const char* kSocket = "client:0";  // etcd wants a socket's name to lo
 constexpr const char* kLearnerMark = "learner";
 constexpr const char* kUnpromotedMark = "unpromoted";
 constexpr const char* kDamagedMark = "etcd/damaged";
-// The first holds the identity of the second, which is made anew each time, so that no copy can be laid over it.
-constexpr const char* kOriginFile = "origin";
-constexpr const char* kAnchorFile = "anchor";
+constexpr const char* kRestoredMark = "restored";
 constexpr const char* kRosterFile = "roster";
 constexpr std::string_view kScheme = "https://";
 constexpr int kRosterFormat = 1;
@@ -82,6 +80,8 @@ wire::Address peer_at(const std::string& member_url) {
   return move_port(member_url.substr(kScheme.size()), -static_cast<int>(wire::Port::ledger_peers));
 }
 
+void mark_restored(const fs::path& directory) { replace_file(directory / kRestoredMark, ""); }
+
 Member::Member(ServiceOptions options)
     : options_(std::move(options)), directory_(open_path(make_private(options_.directory), O_DIRECTORY)) {}
 
@@ -127,17 +127,15 @@ LogEnd Member::log_end() const {
   LogEnd end = read_log_end(options_.directory / kData);
   end.usable &= !fs::exists(options_.directory / kDamagedMark);
   end.unpromoted = fs::exists(options_.directory / kUnpromotedMark);
-  const fs::path origin = options_.directory / kOriginFile, anchor = options_.directory / kAnchorFile;
-  end.restored = fs::exists(origin) && (!fs::exists(anchor) || read_file(origin) != file_identity(anchor));
+  end.restored = fs::exists(options_.directory / kRestoredMark);
   return end;
 }
 
-void Member::mark_restored() const { replace_file(options_.directory / kOriginFile, ""); }
+void Member::mark_restored() const { ledger::mark_restored(options_.directory); }
 
-void Member::mark_original() const {
-  fs::remove(options_.directory / kOriginFile);
-  replace_file(options_.directory / kAnchorFile, "");
-  replace_file(options_.directory / kOriginFile, file_identity(options_.directory / kAnchorFile));
+void Member::end_restore() const {
+  if (fs::remove(options_.directory / kRestoredMark))
+    check_call(fsync(directory_.number()), "sync " + options_.directory.string());
 }
 
 void Member::mark_damaged() const { replace_file(options_.directory / kDamagedMark, ""); }
@@ -161,6 +159,7 @@ fs::file_time_type Member::last_written() const {
 void Member::wipe() const {
   replace_file(options_.directory / kLearnerMark, "");
   fs::remove_all(options_.directory / kData);
+  end_restore();
 }
 
 void Member::count_log(bool promoted) const {

@@ -14,8 +14,11 @@ inline constexpr std::size_t kQuotaBytes = kGiB;
 std::string member_url(const wire::Address& peer);
 wire::Address peer_at(const std::string& member_url);
 
+// An operator's word that a stopped member's directory is a backup. Throws Error.
+void mark_restored(const std::filesystem::path& directory);
+
 // One peer's etcd directory, and how to run etcd in it. It decides nothing. Its calls block and throw Error; those that
-// change the directory must not overlap, nor be made while etcd runs (but for `save`, `count_log` and `mark_original`).
+// change the directory must not overlap, nor be made while etcd runs (but for `save`, `count_log` and `end_restore`).
 class Member {
  public:
   // Makes the directory, private to this user.
@@ -36,9 +39,9 @@ class Member {
   LogEnd log_end() const;
   // Its database holds wrong values. The log is reported as damaged until `wipe`.
   void mark_damaged() const;
-  // Its log is reported as `restored` from the first of these calls to the second, and in any copy of the directory.
+  // Its log is reported as `restored` from the first of these calls to the second, or to `wipe`.
   void mark_restored() const;
-  void mark_original() const;
+  void end_restore() const;
   bool has_snapshot() const;
   // When etcd last wrote to any of its files, such as a snapshot that is arriving.
   std::filesystem::file_time_type last_written() const;

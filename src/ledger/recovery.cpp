@@ -31,10 +31,8 @@ void discard_foreign_logs(std::vector<Candidate>& members) {
   }
 }
 
-// A backup may have been taken just before its member acknowledged more, of which `by` does not know yet.
 bool has_all_committed(const Candidate& member, const LogEnd& by) {
   const LogEnd& log = member.log;
-  if (log.restored && !member.given_up && log.position() < by.position()) return false;
   return log.usable && log.ledger == by.ledger && log.term == by.term && log.index >= by.committed;
 }
 
@@ -80,8 +78,10 @@ void require_quorum_of_logs(const std::vector<Candidate>& ranked) {
 // no third vote if its log is from before the ledger grew to five, or from while two members were rejoining.
 bool could_usurp(const Candidate& member, const Candidate& latest, int attempt) {
   if (merit(member) == merit(latest) || !member.log.few_voters) return false;
-  // The fourth voter had only just been promoted, and the latest log needs both of their votes.
-  return attempt < 2 * kTriesWithLatest || latest.log.few_voters || !has_all_committed(member, latest.log);
+  // The fourth voter had only just been promoted, and the latest log needs both of their votes. A disk image
+  // from just before the member acknowledged more would look the same, so only an operator may take that risk.
+  return !member.given_up || attempt < 2 * kTriesWithLatest || latest.log.few_voters ||
+         !has_all_committed(member, latest.log);
 }
 
 // Every other attempt starts the best quorum, with any further logs that are as late. The attempts in between take
@@ -158,6 +158,8 @@ wire::Task<> start_enlisted(wire::Loop& loop, wire::Network& network, Release re
 }  // namespace
 
 std::vector<Order> plan_recovery(std::vector<Candidate> members, int attempt) {
+  // To restore a backup is to accept the loss of whatever its member wrote afterwards.
+  for (Candidate& member : members) member.given_up |= member.log.restored;
   std::vector orders(members.size(), Order::found);
   const auto is_blank = [](const Candidate& member) {
     return member.log.term <= kFoundingTerm && !member.log.unreadable && !member.given_up;

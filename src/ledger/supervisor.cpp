@@ -149,7 +149,7 @@ wire::Task<> Supervisor::supervise() {
   if (process_ && process_->exit()) co_await notice_exit();
   if (frontend_.damaged()) co_await discard_damaged();
   if (!gossip_.elder().empty()) co_return co_await give_way();
-  if (frontend_.in_quorum() && !frontend_.owes_restored_key() && !marked_original_) co_await mark_original();
+  if (frontend_.in_quorum() && !frontend_.owes_restored_key() && !restore_ended_) co_await end_restore();
   if (frontend_.in_quorum() && !stood_down_) co_return co_await tend();
   if (!roster().has(options_.self) || stood_down_) {
     {
@@ -193,9 +193,9 @@ wire::Task<> Supervisor::supervise() {
   }
 }
 
-wire::Task<> Supervisor::mark_original() try {
-  co_await on_disk(std::mem_fn(&Member::mark_original));
-  marked_original_ = true;
+wire::Task<> Supervisor::end_restore() try {
+  co_await on_disk(std::mem_fn(&Member::end_restore));
+  restore_ended_ = true;
 } catch (const std::exception& error) {
   spdlog::debug("ledger: {}", error.what());
 }
@@ -344,11 +344,11 @@ wire::Task<Done> Supervisor::serve(Release request) {
   if (round_ != request.round) throw Error("it has left this round of recovery");
   const Turn turn(*this);
   if (request.order == Order::stay) co_return Done{};
-  if (request.restored) co_await on_disk(std::mem_fn(&Member::mark_restored));
   if (request.order != Order::resume) {
     co_await on_disk(std::mem_fn(&Member::wipe));
     co_await on_disk([](const Member& member) { member.count_log(true); });
   }
+  if (request.restored) co_await on_disk(std::mem_fn(&Member::mark_restored));
   std::optional<std::uint64_t> founding;
   if (request.order == Order::found) founding = request.round;
   co_await launch(Stage::voter, request.members, founding);
@@ -371,7 +371,7 @@ wire::Task<> Supervisor::launch(Stage stage, std::vector<wire::Address> members,
   process_ = co_await on_disk(std::move(start));
   stage_ = stage;
   excused_at_ = loop_.now();
-  connections_limited_ = marked_original_ = false;
+  connections_limited_ = restore_ended_ = false;
   next_tending_at_ = 0;
   halts_since_start_ = 0;
 }

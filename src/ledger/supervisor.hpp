@@ -45,7 +45,7 @@ class Supervisor {
 
   wire::Task<> keep_supervising();
   wire::Task<> supervise();
-  wire::Task<> mark_original();
+  wire::Task<> end_restore();
   wire::Task<> recover_for_others();
   wire::Task<> nudge_learner();
   wire::Task<> stop_learner_if_starved();
@@ -106,7 +106,7 @@ class Supervisor {
   std::optional<Nanos> awaiting_learner_since_;
   bool leader_ = false;
   bool connections_limited_ = false;  // of `process_`
-  bool marked_original_ = false;      // since that started
+  bool restore_ended_ = false;        // since that started
   // A Turn is being taken. Shared, because a request's handler may be cancelled after this object has gone.
   const std::shared_ptr<bool> busy_ = std::make_shared<bool>(false);
   std::optional<std::uint64_t> round_;  // that has halted the member

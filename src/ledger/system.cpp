@@ -50,12 +50,6 @@ void replace_file(const std::filesystem::path& path, std::string_view bytes) {
   check_call(fsync(open_path(path.parent_path(), O_DIRECTORY).number()), action);
 }
 
-std::string file_identity(const std::filesystem::path& path) {
-  struct statx status {};
-  check_call(statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &status), "examine " + path.string());
-  return fmt::format("{} {}.{}", status.stx_ino, status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
-}
-
 std::string check_listenable(const std::string& host, int port) {
   const addrinfo hints{.ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;

@@ -17,8 +17,6 @@ void read_up_to(const Descriptor& file, const std::filesystem::path& path, std::
 std::string read_file(const std::filesystem::path& path);
 // Atomic, and durable when it returns.
 void replace_file(const std::filesystem::path& path, std::string_view bytes);
-// What tells the file from a copy of it, even one that has taken its place.
-std::string file_identity(const std::filesystem::path& path);
 // Checks that a server could listen there now, and returns the host's IP address as a URL spells it.
 std::string check_listenable(const std::string& host, int port);
 

@@ -23,7 +23,7 @@ struct LogEnd {
   bool unpromoted = false;            // a hint that its member may still be a learner, which is no help to a quorum
   bool unreadable = false;            // so it may go on past `index`
   bool few_voters = false;  // as of `committed` there are at most three, or it cannot tell, so two may be a quorum
-  bool restored = false;    // it is a copy, or began as one, and no quorum has said so in the ledger yet
+  bool restored = false;    // it is a backup, or began from one, and no quorum has said so in the ledger yet
 
   std::pair<std::uint64_t, std::uint64_t> position() const { return {term, index}; }
   MSGPACK_DEFINE(usable, ledger, term, index, committed, unpromoted, unreadable, few_voters, restored)

@@ -47,7 +47,7 @@ Archive::Archive(cluster::Context& context, store::ReportStore& store, cluster::
 }
 
 wire::Task<cluster::Recall::Reply> Archive::recall(cluster::Recall request) {
-  if (!context_.mirror.refusal().empty() || disputes_.any())
+  if (!context_.mirror.refusal().empty() || disputes_.is_ahead())
     throw Error("this peer's reports are of another history than the ledger's");
   if (context_.mirror.is_foreign(request.home)) throw Error("this peer's reports are of another ledger");
   if (store_.blind()) throw Error("this peer cannot tell which reports it has");
@@ -140,9 +140,9 @@ wire::Task<> Archive::keep_up() {
       disputes_.check_ledger();
       continue;
     }
-    if (disputes_.any()) {
-      const bool settled = co_await disputes_.settle();
-      if (!settled) co_await wire::sleep(context_.loop, kRetryPause);
+    if (disputes_.is_ahead()) {
+      co_await disputes_.carry_ledger_forward();
+      if (disputes_.is_ahead()) co_await wire::sleep(context_.loop, kRetryPause);
       continue;
     }
     if (std::exchange(may_lack_forgotten_, false)) {

@@ -74,7 +74,7 @@ class Archive {
   Lineage lineage_{store_};                   // only `save` uses it
   std::map<std::string, WindowId> aged_out_;  // each job's last report, where that has been saved and then retired
   bool refiles_ = false;                      // it is catching up on a time for which it was given up
-  Disputes disputes_{context_, store_, lineage_, [this] { fall_behind(); }};
+  Disputes disputes_{context_, store_, [this] { fall_behind(); }};
   bool may_lack_forgotten_ = false;
   bool emptied_ = store_.jobs().empty();  // and it has not caught up yet
   std::uint64_t lapses_ = 0;

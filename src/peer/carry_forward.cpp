@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "peer/fork.hpp"
-
 namespace holdup::peer {
 namespace {
 
@@ -11,6 +9,18 @@ namespace {
 constexpr int kCarryAttempts = 8;
 // Of the 128 operations that etcd takes in a transaction.
 constexpr std::size_t kMostReceiptsDropped = 100;
+
+// The store's first report from that window on. Throws Error if there is none.
+wire::Task<store::Published> held_from(wire::Loop& loop, store::ReportStore& store, std::string job, WindowId window) {
+  const auto read = [&store, job, window] { return store.read(job, window, 1); };
+  std::vector<store::Published> found = co_await wire::offload(loop, wire::Lane::disk, read);
+  if (found.empty()) throw Error("a job's last report has gone");
+  co_return std::move(found.front());
+}
+
+bool is_receipt_of(const cluster::Receipt& receipt, const store::Published& report) {
+  return receipt.has_body() ? receipt.report() == report.report() : receipt.digest == hash(pack(report));
+}
 
 // A job that the ledger has never heard of is entered as one that has closed.
 ledger::Transaction entering(const std::string& name, const cluster::Manifest& last) {

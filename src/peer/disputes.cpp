@@ -1,9 +1,8 @@
 #include "peer/disputes.hpp"
 
-#include <spdlog/spdlog.h>
+#include <fmt/core.h>
 
 #include "peer/carry_forward.hpp"
-#include "peer/fork.hpp"
 
 namespace holdup::peer {
 namespace {
@@ -24,27 +23,17 @@ void Disputes::check_ledger() {
 }
 
 void Disputes::raise(const Lineage::Held& held) {
-  forked_[held.job] = held.window;
+  if (std::exchange(forked_, true)) return;
   on_dispute_();
-  const auto is_accepted = [window = held.window](const cluster::LedgerState& ledger) {
-    return is_loss_accepted(ledger, window);
-  };
-  if (!context_.mirror.loaded() || is_accepted(context_.ledger())) return;
-  context_.mirror.refuse(
-      fmt::format("it lacks the report of window {} that this peer has, so it has lost writes. If it "
-                  "was restored from a backup, run `holdup admin give-up {}`",
-                  held.window, context_.self.peer),
-      is_accepted);
-}
-
-wire::Task<bool> Disputes::settle() {
-  if (!ahead_.empty()) co_await carry_ledger_forward();
-  co_await yield_to_ledger();
-  co_return !any();
+  context_.mirror.refuse(fmt::format(
+      "it lacks the report of window {} that this peer has, so it has lost writes. To keep that report, restore all "
+      "disks again, with `holdup restore`. To go on without it, stop this peer, move `reports` out of its directory, "
+      "and start it",
+      held.window));
 }
 
 wire::Task<> Disputes::carry_ledger_forward() {
-  // The ledger's members cannot tell that they were restored from images of their disks.
+  // Peers that were started from backups without `holdup restore` find that out here.
   if (context_.ledger().restored_revision == 0) {
     ledger::Transaction mark{{}, {{ledger::kRestoredKey, ""}}};
     const bool marked = co_await context_.mirror.commit(std::move(mark));
@@ -62,22 +51,6 @@ wire::Task<> Disputes::carry_ledger_forward() {
     if (*outcome++ == Carried::forked) raise({job, last});
   }
   ahead_.clear();
-}
-
-wire::Task<> Disputes::yield_to_ledger() try {
-  for (const auto& [job, window] : std::map(forked_)) {
-    raise({job, window});
-    if (!context_.mirror.loaded()) break;
-    const std::optional<WindowId> shared = co_await find_fork(context_, store_, job, window);
-    if (!shared) continue;
-    const auto set_aside = [&store = store_, job = job, shared] { store.set_aside_after(job, *shared); };
-    co_await wire::offload(context_.loop, wire::Lane::disk, set_aside);
-    spdlog::warn("reports of windows {} to {} are set aside, as the ledger has lost them", *shared + 1, window);
-    lineage_.forget(job);
-    forked_.erase(job);
-  }
-} catch (const Error& error) {
-  spdlog::debug("cannot set reports aside: {}", error.what());
 }
 
 }  // namespace holdup::peer

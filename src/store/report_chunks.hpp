@@ -17,7 +17,8 @@ namespace holdup::store::report_chunks {
 
 inline constexpr FileKind kReportFiles{"reports", 1};
 inline constexpr FileKind kGapFiles{"gap", 1};
-inline constexpr FileKind kUnreadableFiles{"unreadable", 1}, kSupersededFiles{"superseded", 1};
+inline constexpr FileKind kUnreadableFiles{"unreadable", 1};
+inline constexpr FileKind kSupersededFiles{"superseded", 1};  // only earlier releases wrote these
 
 enum class Condition { sound, damaged, abandoned };
 

@@ -90,9 +90,6 @@ class ReportStore {
   std::optional<Range> range(const std::string& job) const;
   std::vector<Range> runs(const std::string& job) const;  // oldest first
   std::vector<Range> jobs() const;                        // by name
-  // Moves the job's reports after that window to files that are never read, and that stay until their windows are
-  // retired. Throws Error, and may be called again.
-  void set_aside_after(const std::string& job, WindowId window);
 
   // It never includes the newest report.
   Surplus surplus() const;

@@ -55,8 +55,6 @@ struct ReportStore::Impl {
   void write_whole(const std::string& name, std::string_view records);
   // Syncs the last of the reports as a chunk before the one at that place. Returns the rest.
   std::span<const Published> prepend_some(std::span<const Published> reports, std::size_t place);
-  // Sets aside what the job's newest chunk has after that window.
-  void supersede_some(const std::string& name, WindowId window);
 
   // The records of a whole and sound chunk, which lie in `contents`. Throws Error.
   std::vector<ReportRecord> read_chunk(const std::string& job, std::size_t place, Blob& contents);

@@ -158,34 +158,6 @@ std::span<const Published> ReportStore::Impl::prepend_some(std::span<const Publi
   return reports;
 }
 
-void ReportStore::Impl::supersede_some(const std::string& name, WindowId window) {
-  Job& job = jobs.at(name);
-  const std::string group = group_of(name), file = chunk_name(group, job.chunks.back().first);
-  const std::size_t place = job.chunks.size() - 1;
-  Blob contents, earlier;
-  const std::vector<ReportRecord> records = read_chunk(name, place, contents);
-  const auto later = std::ranges::find_if(records, [&](const ReportRecord& each) { return each.link.window > window; });
-  const std::uint64_t kept_bytes = later == records.begin() ? 0 : std::prev(later)->end;
-  const WindowId last =
-      kept_bytes == 0 && place > 0 ? read_chunk(name, place - 1, earlier).back().link.window : later->link.previous;
-  mark_gap(group, job.chunks.back(), 0);
-  const FileName moved = file_of(group, later->link.window);
-  write_whole(moved.text(kSupersededFiles), contents.view().substr(kept_bytes));
-  aside[moved.text(kSupersededFiles)] = moved;
-  kept_bytes == 0 ? disk.remove(file) : write_whole(file, contents.view().substr(0, kept_bytes));
-  set_condition(name, place, Condition::sound);
-
-  const std::scoped_lock lock(mutex);
-  const std::uint64_t moved_bytes = std::exchange(job.chunks.back().bytes, kept_bytes) - kept_bytes;
-  job.bytes -= moved_bytes;
-  bytes -= moved_bytes;
-  job.last = last;
-  ++edits[name];
-  if (kept_bytes == 0) job.chunks.pop_back();
-  job.hidden = std::min(job.hidden, job.chunks.size() - 1);
-  if (job.chunks.empty()) jobs.erase(name);
-}
-
 void ReportStore::append(std::span<const Published> reports) {
   std::map<std::string, std::vector<const Published*>> by_job;
   for (const Published& report : reports) by_job[report.job].push_back(&report);
@@ -221,12 +193,6 @@ void ReportStore::prepend(std::span<const Published> reports, WindowId before) {
     reports = impl_->prepend_some(reports, place);
     before = chunks[place].first;
   }
-}
-
-void ReportStore::set_aside_after(const std::string& job, WindowId window) {
-  flush({&job, 1});
-  const std::scoped_lock disk_lock(impl_->disk_mutex);
-  while (impl_->jobs.contains(job) && impl_->jobs.at(job).last > window) impl_->supersede_some(job, window);
 }
 
 bool ReportStore::unfilled() const {

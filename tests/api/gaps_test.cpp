@@ -52,13 +52,10 @@ TEST_F(Gap, IsLeftOutOfAnExport) {
   EXPECT_GT(std::stoll(read(job_path("j", "bundle"))["holdup-windows"]), kStart + 14 + analysis::kHorizonWindows);
 }
 
-TEST_F(Gap, TheIncidentsFollowWhatIsFilledInOrSetAside) {
+TEST_F(Gap, TheIncidentsFollowWhatIsFilledIn) {
   EXPECT_EQ(incidents(), 0);
   peer.backend.reports().prepend(reports(10, 14, '3'), kStart + 15);
   EXPECT_TRUE(eventually([&] { return incidents() == 1; }));
-  peer.backend.reports().set_aside_after("j", kStart + 9);
-  peer.backend.reports().append(reports(10, 40, '.'));
-  EXPECT_TRUE(eventually([&] { return incidents() == 0; }));
 }
 
 }  // namespace

@@ -51,6 +51,7 @@ def test_peers_that_were_copied_after_the_members_keep_their_events_and_reports(
         for peer in cluster.peers:
             shutil.rmtree(peer.directory)
             shutil.move(f"{peer.directory}.old", peer.directory)
+        assert cluster.run("restore", "--dir", *(peer.directory for peer in cluster.peers)).returncode == 0
         for peer in members:
             peer.restart()
         wait_for(lambda: f"reports wait for {others[0].address}" in cluster.run("status").stdout, "a word on the wait")
@@ -62,10 +63,45 @@ def test_peers_that_were_copied_after_the_members_keep_their_events_and_reports(
             assert peer.reports("j") == published
             assert peer.get(job_path("j", "incidents")).json()["incidents"][0]["from"] > last
 
-        # The copies are the originals now, so a power cut leaves nobody waiting for a dead peer.
+        # The restore is over, so a power cut leaves nobody waiting for a dead peer.
         for peer in cluster.peers:
             peer.kill()
         for peer in cluster.peers[:-1]:
             peer.restart()
         members[0].wait_ready()
         assert "reports wait for" not in cluster.run("status").stdout
+
+
+def test_members_that_were_copied_in_turn_need_no_other_order(tmp_path: Path) -> None:
+    with Cluster(tmp_path / "cluster") as cluster:
+        job = cluster.start("synth", "--job=j", "--virtual", "--workers=2", "--rate=100")
+        cluster.wait_for_report("j")
+        for peer in cluster.peers:
+            published = peer.reports("j")
+            peer.kill()
+            subprocess.run(["cp", "-a", peer.directory, f"{peer.directory}.old"], check=True)
+            peer.restart()
+            peer.wait_ready()
+        job.kill()
+
+        for peer in cluster.peers:
+            peer.kill()
+        for peer in cluster.peers:
+            shutil.rmtree(peer.directory)
+            shutil.move(f"{peer.directory}.old", peer.directory)
+            assert cluster.run("restore", "--dir", peer.directory).returncode == 0
+        for peer in cluster.peers:
+            peer.restart()
+        wait_for(lambda: cluster.run("status").stdout.startswith("Healthy"), "Healthy", 180)
+        for peer in cluster.peers:
+            assert peer.reports("j")[: len(published)] == published
+
+
+def test_only_the_directories_of_stopped_peers_are_restored(tmp_path: Path) -> None:
+    with Cluster(tmp_path / "cluster") as cluster:
+        stopped, running = cluster.peers[:2]
+        stopped.kill()
+        for wrong, reason in (running.directory, "is in use"), (tmp_path / "absent", "is not a peer's directory"):
+            refused = cluster.run("restore", "--dir", stopped.directory, wrong)
+            assert refused.returncode != 0 and reason in refused.stderr
+        assert not list(tmp_path.glob("**/restored")) and not (tmp_path / "absent").exists()

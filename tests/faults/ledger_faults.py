@@ -43,8 +43,9 @@ def restore_only_the_ledger(bed: Bed) -> None:
 
 @scenario(SAFE)
 def every_ledger_copied_back_beside_later_reports(bed: Bed) -> None:
-    """The members can tell that they are copies, so the job goes on from the last report that a peer has."""
+    """The members are told that they are copies, so the job goes on from the last report that a peer has."""
     restore_only_the_ledger(bed)
+    subprocess.run([BINARY, "restore", "--dir", *(peer.directory for peer in bed.peers)], check=True)
     bed.start(*FOUNDERS)
     bed.wait_ready()
     bed.go_on()
@@ -52,10 +53,8 @@ def every_ledger_copied_back_beside_later_reports(bed: Bed) -> None:
 
 @scenario(SAFE)
 def every_ledger_older_than_the_reports(bed: Bed) -> None:
-    """It is restored as from disk images. Neither that nor putting the right one back may cost a report."""
+    """It is put back without `holdup restore`. Neither that nor putting the right one back may cost a report."""
     restore_only_the_ledger(bed)
-    for peer in bed.peers:
-        (peer.directory / "ledger/origin").unlink()
     bed.start(*FOUNDERS)
     bed.wait_ready()
     bed.go_on(10)
@@ -70,7 +69,7 @@ def every_ledger_older_than_the_reports(bed: Bed) -> None:
 def control_every_member_restored_from_a_backup(bed: Bed) -> None:
     """The members make another history. The fourth peer has the first, and must not join theirs until it is emptied.
 
-    They are restored as from disk images, so they cannot tell that they are copies, and do not wait for it.
+    Nobody runs `holdup restore`, so they do not know that they are copies, and do not wait for it.
     """
     for number in FOUNDERS:
         bed.back_up(number)
@@ -78,7 +77,6 @@ def control_every_member_restored_from_a_backup(bed: Bed) -> None:
     bed.kill(*FOUNDERS)
     for number in FOUNDERS:
         bed.restore(number)
-        (bed.peers[number].directory / "ledger/origin").unlink()
     bed.start(*FOUNDERS)
     demand_refusal(bed, [3], 0)
     bed.go_on()  # the ledger's head is now past its own

@@ -2,8 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "analysis/open_bugs.hpp"
-
 namespace holdup::ledger {
 namespace {
 
@@ -151,8 +149,6 @@ TEST(Recovery, OfFiveThatWereStillGrowingTheLatestLogStartsWithOneOther) {
       EXPECT_THAT(plan_recovery(members, attempt + 1), ElementsAre(resume, stay, resume, stay, stay));
     }
   }
-  members[0].log.committed = 8;
-  EXPECT_THAT(plan_recovery(members, 4), ElementsAre(resume, resume, resume, stay, stay));
 }
 
 // The second member's backup was taken just before it acknowledged entry 9. Only the first knows of a fourth voter.
@@ -171,17 +167,22 @@ bool ever_starts_both_older_logs(const std::vector<Candidate>& members) {
   return false;
 }
 
-TEST(Recovery, OfFiveABackupFromTheMomentOfAPromotionNeedsAnOperatorsWord) {
+// An image does not know that it was restored, so its log reads as after a power cut.
+TEST(Recovery, OfFiveADiskImageFromTheMomentOfAPromotionNeedsAnOperatorsWord) {
   std::vector<Candidate> members = five_at_a_promotion();
-  members[1].log.restored = true;
   EXPECT_FALSE(ever_starts_both_older_logs(members));
   members[1].given_up = true;
   EXPECT_THAT(plan_recovery(members, 4), ElementsAre(resume, resume, resume, stay, stay));
 }
 
-// An image does not know that it was restored, so its log reads as after a power cut.
-TEST(Recovery, OfFiveADiskImageFromThatMomentNeedsItToo) {
-  EXPECT_OPEN_BUG(305, ever_starts_both_older_logs(five_at_a_promotion()), false);
+TEST(Recovery, OfFiveThatWereRestoredFromThatMomentTheLatestLogGoesOnAlone) {
+  std::vector<Candidate> members = five_at_a_promotion();
+  for (Candidate& member : members) member.log.restored = true;
+  for (int attempt = 0; attempt < 20; ++attempt) {
+    const std::vector<Order> orders = plan_recovery(members, attempt);
+    EXPECT_TRUE(orders[0] == resume && std::ranges::count(orders, resume) <= 2) << attempt;
+  }
+  EXPECT_THAT(plan_recovery(members, 2), ElementsAre(resume, enlist, enlist, enlist, enlist));
 }
 
 TEST(Recovery, OfFiveTwoBackupsFromBeforeTheyGrewNeverStartTogether) {

@@ -1,5 +1,4 @@
 // A fleet's reports outlast give-ups, restores and a job's long rest.
-#include "analysis/open_bugs.hpp"
 #include "peer/fleet_fixture.hpp"
 #include "peer/lineage.hpp"
 
@@ -133,6 +132,7 @@ class CopiesInTurn : public FleetHistory {
       for (const auto& held : peer.boot()->reports.jobs()) served[held.job] = std::max(served[held.job], held.last);
       if (address == "c") {
         ledger = stage.ledger;
+        served_by_members = served;
         run_again("new");
       }
       stage.world.run_for(7 * kSecond);
@@ -145,19 +145,22 @@ class CopiesInTurn : public FleetHistory {
     stage.ledger = ledger;
   }
   // Once its keepers agree on one chain, which ends with the ledger's last report.
-  std::vector<store::Published> chain_of(const JobState& job) {
+  std::vector<store::Published> chain_of(const JobState& job, int most_gaps = 0) {
     const auto held_by = [&](const wire::Address& peer) {
       return peers.at(peer).boot()->reports.read(job.job, 0, SIZE_MAX);
     };
     std::vector<store::Published> held = held_by(keepers(job.job).front());
     EXPECT_EQ(held.back().window, job.published);
-    EXPECT_TRUE(std::ranges::adjacent_find(held, std::not_fn(follows_on)) == held.end()) << job.job;
+    for (std::size_t i = 1; i < held.size(); ++i) {
+      const bool is_gap = held[i].previous > held[i - 1].window && held[i - 1].window + 1 >= served_by_members[job.job];
+      EXPECT_TRUE(follows_on(held[i - 1], held[i]) || (is_gap && --most_gaps >= 0)) << job.job;
+    }
     for (const wire::Address& peer : keepers(job.job)) EXPECT_TRUE(pack(held_by(peer)) == pack(held)) << peer;
     return held;
   }
   // The same, from the job's first report.
-  std::vector<store::Published> history_of(const JobState& job) {
-    std::vector<store::Published> held = chain_of(job);
+  std::vector<store::Published> history_of(const JobState& job, int most_gaps = 0) {
+    std::vector<store::Published> held = chain_of(job, most_gaps);
     EXPECT_EQ(held.at(0).window, oracle.reports(job.job).begin()->first);
     return held;
   }
@@ -169,7 +172,38 @@ class CopiesInTurn : public FleetHistory {
     }
   }
 
-  std::map<std::string, WindowId> served;  // each job's last report on any peer, as that was copied
+  // It says so, and keeps every report of its copy, whoever is given up.
+  void expect_refusal_while_it_keeps_its_reports(const wire::Address& late) {
+    sim::Machine& peer = peers.at(late);
+    const std::vector<store::ReportStore::Range> held = peer.boot()->reports.jobs();
+    stage.world.run_for(10 * kSecond);
+    give_up(late);
+    EXPECT_FALSE(within(30, [&] { return healthy(); }));
+    EXPECT_THAT(hazards(*peers.at("a").status()), testing::Contains(testing::HasSubstr("has lost writes")));
+    ASSERT_FALSE(held.empty());
+    for (const store::ReportStore::Range& job : held) {
+      EXPECT_TRUE(pack(peer.boot()->reports.read(job.job, job.last, 1).at(0)) ==
+                  pack(oracle.reports(job.job).at(job.last).published))
+          << job.job;
+    }
+  }
+  // As the refusal advises.
+  void move_reports_away(const std::vector<wire::Address>& late) {
+    for (const wire::Address& address : late) {
+      sim::Machine& peer = peers.at(address);
+      peer.kill();
+      for (const std::string& file : peer.disk.list()) {
+        if (!file.starts_with("segments")) peer.disk.remove(file);
+      }
+      peer.start();
+    }
+    ASSERT_TRUE(within(60, [&] { return healthy(); }));
+    sources.clear();
+    stage.world.run_for(90 * kSecond);  // the jobs expire
+  }
+
+  std::map<std::string, WindowId> served;             // each job's last report on any peer, as that was copied
+  std::map<std::string, WindowId> served_by_members;  // the same, on a, b and c
 };
 
 TEST_F(CopiesInTurn, RestoreEveryReportThatAnyOfThemHas) {
@@ -235,7 +269,7 @@ TEST_F(CopiesInTurn, AreAllAwaitedByALedgerThatKnowsItWasRestored) {
 }
 
 // Nothing tells that ledger from one whose power was cut.
-TEST_F(CopiesInTurn, AreAllAwaitedByALedgerFromDiskImages) {
+TEST_F(CopiesInTurn, LoseNothingSilentlyIfNobodySaysThatTheyWereRestored) {
   peers.at("d").disk.restore({});  // its later reports would give the restore away
   for (const char* address : {"a", "b", "c", "d"}) peers.at(address).start();
   stage.world.run_for(5 * kSecond);
@@ -244,13 +278,8 @@ TEST_F(CopiesInTurn, AreAllAwaitedByALedgerFromDiskImages) {
   run_again("new");
   stage.world.run_for(30 * kSecond);
   peers.at("e").start();
-  ASSERT_TRUE(within(60, [&] { return healthy(); }));
-  const auto is_kept = [&](const auto& each) {
-    const auto& [job, last] = each;
-    return pack(peers.at(keepers(job).front()).boot()->reports.read(job, last - 1, 1)) ==
-           pack(std::vector{oracle.reports(job).at(last - 1).published});
-  };
-  EXPECT_OPEN_BUG(822, std::ranges::all_of(served, is_kept), true);
+  expect_refusal_while_it_keeps_its_reports("e");
+  move_reports_away({"e"});
 }
 
 TEST_F(FleetHistory, AKeeperFilesWhatItHadDeferredWithoutTheLedger) {
@@ -269,37 +298,32 @@ TEST_F(FleetHistory, AKeeperFilesWhatItHadDeferredWithoutTheLedger) {
   EXPECT_EQ(keeper.boot()->reports.range("job0")->last, proven);
 }
 
-TEST_F(CopiesInTurn, ThatStartLateSetAsideWhatWasPublishedAgain) {
+TEST_F(CopiesInTurn, ThatStartAfterBeingGivenUpRefuseWhatWasPublishedAgain) {
   for (const char* address : {"a", "b", "c", "d"}) peers.at(address).start();
+  const bool d_has_new = peers.at("d").boot()->reports.range("new").has_value();
   stage.world.run_for(5 * kSecond);
   give_up("e");
   stage.world.run_for(30 * kSecond);
   peers.at("e").start();
-  ASSERT_TRUE(within(60, [&] { return healthy(); }));
-  stage.world.run_for(90 * kSecond);  // the jobs expire
-  EXPECT_THAT(peers.at("e").disk.list(), testing::Contains(testing::StartsWith("superseded")));
-  for (const JobState& job : peers.at("a").boot()->node.status().jobs) history_of(job);
+  expect_refusal_while_it_keeps_its_reports("e");
+  move_reports_away({"e"});
+  for (const JobState& job : peers.at("a").boot()->node.status().jobs)
+    job.job != "new" || d_has_new ? history_of(job) : chain_of(job);
 }
 
-TEST_F(CopiesInTurn, RefuseAnotherHistoryUntilAnOperatorAcceptsIt) {
+TEST_F(CopiesInTurn, RefuseAnotherHistoryUntilAnOperatorMovesTheirOwn) {
   for (const char* address : {"a", "b", "c"}) peers.at(address).start();
   stage.world.run_for(10 * kSecond);
   run_again("new");
   stage.world.run_for(15 * kSecond);
   restart_all();
-  stage.world.run_for(10 * kSecond);
-  const wire::Address late = keepers("new").back();
-  EXPECT_THAT(peers.at(late).status()->why_not_ready, testing::HasSubstr("has lost writes"));
-  give_up(late);
-  ASSERT_TRUE(within(60, [&] { return healthy(); }));
-  sources.clear();
-  stage.world.run_for(90 * kSecond);  // the jobs expire
-  EXPECT_THAT(peers.at(late).disk.list(), testing::Contains(testing::StartsWith("superseded")));
+  for (const char* late : {"d", "e"}) expect_refusal_while_it_keeps_its_reports(late);
+  move_reports_away({"d", "e"});
   const std::vector<JobState> jobs = peers.at("a").boot()->node.status().jobs;
   ASSERT_EQ(jobs.size(), kJobs + 1);
   for (const JobState& job : jobs) {
     if (job.job != "new") {
-      history_of(job);
+      history_of(job, 1);  // what only the moved files have is no longer served
       continue;
     }
     const std::vector<store::Published> held = chain_of(job);

@@ -332,7 +332,7 @@ class Upkeep {
     stage_.tell("all peers are restored");
     backups.ledger.observer = nullptr;
     stage_.ledger = backups.ledger;
-    if (random_.one_in(2)) stage_.ledger.mark_restored();  // disk images leave no mark
+    if (random_.one_in(2)) stage_.ledger.mark_restored();  // the operator may forget `holdup restore`
     is_restored_ = true;
     std::map<std::string, WindowId> latest;
     for (Machine* machine : cluster_.members()) {

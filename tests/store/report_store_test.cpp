@@ -210,20 +210,16 @@ TEST_F(Reports, AGapIsFilledInAnyOrderThroughPowerCuts) {
   }
 }
 
-TEST_F(Reports, ThatAreSetAsideStayOnTheDiskAndMakeWayForOthers) {
-  for (const WindowId kept : {0, 1, 20, 50, 70}) {
-    store->append(reports("job", 1, 50));
-    store->append(reports("job", 60, 100));
-    const std::uint64_t bytes = disk.used_bytes();
-    store->set_aside_after("job", kept);
-    EXPECT_EQ(range("job").second, kept);
-    EXPECT_EQ(disk.used_bytes(), bytes);
-    store->append(reports("job", kept + 1, 100));
-    reopen();
-    EXPECT_EQ(runs("job"), kept < 60 ? "1-100 " : "1-50 60-100 ");
-    store->drop({{"job", 101}});
-    EXPECT_THAT(disk.list(), testing::IsEmpty());
-  }
+TEST_F(Reports, ThatAnEarlierReleaseSetAsideStayUntilTheirWindowsAreRetired) {
+  store->append(reports("job", 1, 50));
+  const std::vector<std::string> files = disk.list();
+  const std::string chunk = *std::ranges::find_if(files, [](const auto& name) { return name.starts_with("reports"); });
+  const std::string superseded = "superseded" + chunk.substr(std::strlen("reports"));
+  disk.open(superseded)->sync();
+  reopen();
+  EXPECT_THAT(disk.list(), testing::Contains(superseded));
+  store->drop({{"job", 51}});
+  EXPECT_THAT(disk.list(), testing::Not(testing::Contains(superseded)));
 }
 
 TEST_F(Reports, GivesUpTheOldestByAgeAndByBytes) {
