@@ -9,6 +9,8 @@ Each has a paragraph of its own, so that changes to two of them merge. When you 
 
 **301, 305, 822.** A restore from disk images was not told from a power cut. Fixed by [an explicit command](../restoring.md), with `CopiesInTurn.LoseNothingSilentlyIfNobodySaysThatTheyWereRestored`, `Recovery.OfFiveADiskImageFromTheMomentOfAPromotionNeedsAnOperatorsWord` and `test_backups.py`.
 
+**924, 1015, 1198, 1262.** Drains did not end. Fixed, as [the peers that stay decide](../drains.md). Their expected failures in `UnsoundDisks` and `PinOnADiskThatHangs` now pass.
+
 **1067.** More than a slice's stated limit could be acknowledged. Fixed, by [stating the limit that holds](1067-a-slices-limit-is-each-holders.md). `SliceLimit.*` reaches it.
 
 **1183.** A full disk shortened a third peer's history. [Fixed](1183-a-full-disk-seconded-the-floor.md), with `sim_upkeep_1420400106` and `Rooms.AFullDiskSecondsNothingThatLargerPeersCouldHold`.
@@ -97,7 +99,6 @@ These are open, the worst of each kind first.
 | 1102, 1104, 1110, 1112, 1193 | Processes are listed without need, after coordinators overlap, a coordinator's clock jumps, or a hello comes after a stop. |
 | 1191, 1244 | On a coroutine's stack, data can be taken for a call of `exit`. Very short Dask tasks with keys of their own are slowed, which has no expected failure. |
 | 465, 1120 | A SIGTERM from `pthread_kill`, or from `raise` in code that is not linked with the library, reads as a crash, which it did not in 2a8abeb7. The way that a stop is told rests on behaviour that Linux does not promise, and has run on one kernel. A closed standard stream looks open. |
-| 924, 1015, 1198, 1262 | Drains that do not end. |
 | 314, 319, 321 to 325, 327 to 330, 624, 628, 943 | Late reports and needless shedding. 322 to 325 and 327 to 329 have not been run again. 318 did not show. |
 | 316, 317 | Two readings found no defect behind Spark's cost. The CUDA path has never run, as no GPU could be had. |
 | 353 to 357, 539 | The page's shape needs jobs to declare their flows. A slow export can be overtaken, and summaries are outside the disk budgets. Three of the manual's contradictions need fixes in the product. |

@@ -58,8 +58,6 @@ struct Context {
   std::set<StreamId> overloading;  // the large jobs that are falling behind, or have lately shed
   std::map<StreamId, WindowId>
       overdue_through;  // of large jobs, the last window that has waited too long since its seal
-  // This peer has reports that it cannot read and that no other has given it, so they may be the last copies.
-  bool hides_reports = false;
   DeliveryTimes delivery_times;
   Counters counters;
 };

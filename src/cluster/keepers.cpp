@@ -87,11 +87,14 @@ wire::Task<std::optional<Replies<Recall>>> recall_forgotten(Context& context, Re
   co_return replies;
 }
 
-void add_listed(Catalog& catalog, const wire::Address& peer, const Recall::Reply& reply) {
+void Catalog::add(const Context& context, const wire::Address& peer, const Recall::Reply& reply) {
+  const auto& health = context.roll.health(peer);
+  const bool has_failed = health && !health->disk_works();
   for (std::size_t i = 0; i < reply.listed.size(); ++i) {
     const auto& [job, last] = reply.listed[i];
-    catalog[job].insert({reply.firsts.at(i), last, peer});
+    runs[job].insert({has_failed, reply.firsts.at(i), last, peer});
   }
+  for (const auto& [job, first, last] : reply.unreadable) unreadable[job].insert({has_failed, first, last, peer});
 }
 
 wire::Task<std::optional<Catalog>> list_reports(Context& context, std::set<wire::Address> peers) {
@@ -100,7 +103,7 @@ wire::Task<std::optional<Catalog>> list_reports(Context& context, std::set<wire:
     for (Recall request{.limit = kListedJobs, .list = true};;) {
       const auto reply = co_await recall(context, peer, request);
       if (!reply) co_return std::nullopt;
-      add_listed(catalog, peer, *reply);
+      catalog.add(context, peer, *reply);
       if (reply->listed.size() < kListedJobs) break;
       request.job = reply->listed.back().first;
     }

@@ -44,15 +44,21 @@ wire::Task<std::optional<Replies<Recall>>> recall_forgotten(Context& context, Re
 
 // One run of a job's reports on one peer.
 struct Holding {
+  bool on_failed_disk = false;
   WindowId first = 0, last = 0;
   wire::Address peer;
 
   auto operator<=>(const Holding&) const = default;
 };
-// By job, and then the one that reaches furthest back first.
-using Catalog = std::map<std::string, std::set<Holding>>;
+struct Catalog {
+  // By job. Disks that work come first, so that one which may hang is asked only for what they lack. Then comes the run
+  // that reaches furthest back.
+  std::map<std::string, std::set<Holding>> runs;
+  std::map<std::string, std::set<Holding>> unreadable;
 
-void add_listed(Catalog& catalog, const wire::Address& peer, const Recall::Reply& reply);
+  void add(const Context& context, const wire::Address& peer, const Recall::Reply& reply);
+};
+
 // Nothing unless each of the peers answers.
 wire::Task<std::optional<Catalog>> list_reports(Context& context, std::set<wire::Address> peers);
 

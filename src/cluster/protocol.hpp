@@ -34,6 +34,14 @@ struct LiveDisk {
   MSGPACK_DEFINE(peer, boot, losses, tolerate, zones_bind, works)
 };
 
+// What a peer that stays has found of one that drains: its raw events are on enough of those disks.
+struct Drain {
+  wire::Seat leaver;
+  std::vector<LiveDisk> onto;
+  std::string awaits;  // what else is not, in words; nothing once it is drained
+  MSGPACK_DEFINE(leaver, onto, awaits)
+};
+
 // How a peer is coping with a large job.
 struct Strain {
   Nanos delay = 0;  // from a source's having a segment to this peer's answer; 0 if none has lately come
@@ -48,15 +56,15 @@ struct Health {
   bool accepting = false;  // no write to its disk has failed
   bool current = false;    // it has caught up on reports
   bool ready = false;
-  std::vector<LiveDisk> drained_onto;  // once it is drained: the disks that it has counted on to stay
-  ledger::Revision archived = 0;       // every report committed by this revision is on its disk
-  std::uint64_t damaged = 0;           // segments that it has found corrupt
-  bool slow_disk = false;              // a write has been waiting for long
-  std::uint64_t repaired = 0;          // the fingerprint of the peers for which it last restored two copies
-  double stalled = 0;                  // the part of the last moments in which its loop was behind time
-  double most_stalled = 0;             // the most that this has been in the last seconds
-  Nanos decoding_wait = 0;             // the longest that a slice has taken in those, once there was memory for it
-  std::string why_not_ready, drain_awaits;
+  std::vector<Drain> drains;      // of other peers
+  ledger::Revision archived = 0;  // every report committed by this revision is on its disk
+  std::uint64_t damaged = 0;      // segments that it has found corrupt
+  bool slow_disk = false;         // a write has been waiting for long
+  std::uint64_t repaired = 0;     // the fingerprint of the peers for which it last restored two copies
+  double stalled = 0;             // the part of the last moments in which its loop was behind time
+  double most_stalled = 0;        // the most that this has been in the last seconds
+  Nanos decoding_wait = 0;        // the longest that a slice has taken in those, once there was memory for it
+  std::string why_not_ready;
   bool disk_full = false;
   std::uint64_t regained = 0;     // how often damage to its segments has passed
   std::uint64_t shed_spares = 0;  // how often it has shed events that only one other peer could take
@@ -74,13 +82,15 @@ struct Health {
   bool reconciled = false;    // it has no report that the ledger could still be carried forward to
   bool cannot_mend = false;   // it can neither read some reports nor write them anew, though its disk has room
   bool fails_probe = false;   // see store::DiskProbe
+  bool unread_logs = true;    // it may have raw events that it does not list
+  std::set<wire::Address> lacks_reports_of;  // those that cannot read some reports which it lacks and would keep
 
   // If not, its copies do not count. It still lists them, from memory.
   bool disk_works() const { return accepting && !cannot_mend && !hung_disk && !fails_probe; }
-  MSGPACK_DEFINE(boot, following, accepting, current, ready, drained_onto, archived, damaged, slow_disk, repaired,
-                 stalled, most_stalled, decoding_wait, why_not_ready, drain_awaits, disk_full, regained, shed_spares,
-                 compared, pin_trouble, no_room_for, room_bytes, live_bytes, short_of_room, strains, votes, cut_off,
-                 refiled, hung_disk, turn_length, reconciled, cannot_mend, fails_probe)
+  MSGPACK_DEFINE(boot, following, accepting, current, ready, drains, archived, damaged, slow_disk, repaired, stalled,
+                 most_stalled, decoding_wait, why_not_ready, disk_full, regained, shed_spares, compared, pin_trouble,
+                 no_room_for, room_bytes, live_bytes, short_of_room, strains, votes, cut_off, refiled, hung_disk,
+                 turn_length, reconciled, cannot_mend, fails_probe, unread_logs, lacks_reports_of)
 };
 
 // One window's analysis.
@@ -234,8 +244,8 @@ struct Recall : PeerRequest<70> {
     std::vector<std::pair<std::string, WindowId>> listed;  // once for each run of its reports, with the last window
     std::vector<WindowId> firsts;                          // those runs' first windows
     bool emptied = false;  // it began with no reports and has not caught up, so what it lacks shows nothing
-    WindowId let_go = 0;   // see store::ReportStore::let_go_through
-    MSGPACK_DEFINE(archived, reports, listed, firsts, emptied, let_go)
+    std::vector<std::tuple<std::string, WindowId, WindowId>> unreadable;  // with a list: jobs, first and last windows
+    MSGPACK_DEFINE(archived, reports, listed, firsts, emptied, unreadable)
   };
 };
 

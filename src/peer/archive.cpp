@@ -84,7 +84,7 @@ bool Archive::misses(const std::string& job, WindowId window) const {
 bool Archive::lacks_forgotten(const std::string& job, WindowId last) const {
   // Jobs that have ended are retired oldest first, so an older one than the last to go would not be kept.
   const WindowId held = store_.range(job) ? last_held(job) : store_.usage().evicted_through;
-  return !context_.ledger().job(job) && held < last;
+  return !context_.ledger().job(job) && held < last && store_.would_keep(job, last);
 }
 
 void Archive::fall_behind() {
@@ -265,13 +265,13 @@ wire::Task<bool> Archive::recover_forgotten() {
     std::optional<std::string> all_listed_through;
     cluster::Catalog catalog;
     for (const auto& [peer, reply] : *replies) {
-      cluster::add_listed(catalog, peer, reply);
+      catalog.add(context_, peer, reply);
       if (reply.listed.size() >= kListedJobs) {
         const std::string& end = reply.listed.back().first;
         all_listed_through = std::min(all_listed_through.value_or(end), end);
       }
     }
-    for (const auto& [job, holdings] : catalog) {
+    for (const auto& [job, holdings] : catalog.runs) {
       if (all_listed_through && job > *all_listed_through) break;
       if (!context_.ledger().keeping->serves(context_.self.peer, job)) continue;
       for (const cluster::Holding& holding : holdings) {

@@ -35,14 +35,18 @@ wire::Task<> Backfill::keep_comparing() {
     if (!health.current) continue;
     const cluster::Ref<cluster::Keeping> keeping = context_.ledger().keeping;
     const std::vector<std::size_t> joining = groups_to_join(replication::peers_of(disks));
+    // Their drains wait for those reports, until they can be read or this peer would no longer keep them.
+    const bool holds_up_drain = std::ranges::any_of(health.lacks_reports_of, [&](const wire::Address& peer) {
+      return context_.ledger().peers.at(peer)->duty == cluster::Duty::draining;
+    });
     if (health.compared != replication::fingerprint(disks)) {
       health.compared = 0;
-    } else if (joining.empty()) {
+    } else if (joining.empty() && !holds_up_drain) {
       co_await discard_others();
       continue;
     }
     const bool done = co_await compare(replication::peers_of(disks));
-    if (!done) co_await wire::sleep(context_.loop, kCompareAgainAfter);
+    if (!done || holds_up_drain) co_await wire::sleep(context_.loop, kCompareAgainAfter);
     if (!done || lapses != archive_.lapses()) continue;
     health.compared = replication::fingerprint(disks);
     if (!joining.empty() && disks == replication::live_disks(context_)) co_await join(joining, keeping);
@@ -87,7 +91,7 @@ wire::Task<> Backfill::discard_others() try {
   const auto may_go = [this, until = context_.loop.now() + kDiscardFor](const std::string& job) {
     const auto& keeping = *context_.ledger().keeping;
     return !keeping.follows(context_.self.peer, job) && store_.range(job) && context_.loop.now() < until &&
-           !context_.hides_reports && context_.mirror.fresh() &&
+           std::ranges::count(store_.damage(), job, &store::ReportStore::Damage::job) == 0 && context_.mirror.fresh() &&
            have_all_reports(context_, keeping.group_of(job).serving, keeping.revision);
   };
   for (const store::ReportStore::Range& held : store_.jobs()) {
@@ -103,7 +107,7 @@ wire::Task<bool> Backfill::compare(std::set<wire::Address> peers) {
   const auto catalog = co_await cluster::list_reports(context_, std::move(peers));
   if (!catalog) co_return false;
   bool done = true;
-  for (const auto& [job, holdings] : *catalog) {
+  for (const auto& [job, holdings] : catalog->runs) {
     if (!context_.ledger().keeping->follows(context_.self.peer, job)) continue;
     if (!context_.ledger().keeping->serves(context_.self.peer, job)) {
       const cluster::Holding latest = std::ranges::max(holdings, {}, &cluster::Holding::last);
@@ -123,7 +127,22 @@ wire::Task<bool> Backfill::compare(std::set<wire::Address> peers) {
     const bool filled = co_await fill(job, std::vector(holdings.begin(), holdings.end()));
     done = done && filled;
   }
+  std::set<wire::Address> lacked;
+  for (const auto& [job, files] : catalog->unreadable) {
+    for (const cluster::Holding& file : files) {
+      if (context_.ledger().keeping->follows(context_.self.peer, job) && wants(job, file)) lacked.insert(file.peer);
+    }
+  }
+  context_.roll.own_health().lacks_reports_of = std::move(lacked);
   co_return done;
+}
+
+bool Backfill::wants(const std::string& job, const cluster::Holding& file) const {
+  WindowId last_lacked = file.last;
+  for (const store::ReportStore::Range& run : store_.runs(job)) {
+    if (run.first <= file.last && file.last <= run.last) last_lacked = run.first - 1;
+  }
+  return last_lacked >= file.first && store_.would_keep(job, last_lacked);
 }
 
 wire::Task<bool> Backfill::begin_at_the_end(std::string job, cluster::Holding source) {
@@ -148,7 +167,9 @@ wire::Task<bool> Backfill::append_last(std::string job, cluster::Holding source)
 }
 
 wire::Task<bool> Backfill::fill(std::string job, std::vector<cluster::Holding> sources) {
-  std::ranges::stable_sort(sources, std::greater(), &cluster::Holding::last);  // so that room goes to the newest
+  // Room goes to the newest.
+  std::ranges::stable_sort(sources, {},
+                           [](const auto& source) { return std::pair(source.on_failed_disk, -source.last); });
   bool done = true;
   for (const cluster::Holding& source : sources) {
     const std::vector<store::ReportStore::Range> runs = store_.runs(job);
@@ -168,13 +189,12 @@ wire::Task<bool> Backfill::reach_back(std::string job, cluster::Holding source, 
     const std::vector<store::Published> own = co_await wire::offload(context_.loop, wire::Lane::disk, read);
     if (own.empty() || own.front().window != before) co_return true;  // it keeps no more
     const WindowId wanted = source.last < before ? source.last : own.front().previous;
-    if (wanted <= after) co_return true;
+    // A disk that has failed goes on listing what all others have let go.
+    if (wanted <= after || (source.on_failed_disk && !store_.would_keep(job, wanted))) co_return true;
 
     const cluster::Recall request{{}, job, std::max<WindowId>(wanted - windows, after), windows};
     auto reply = co_await cluster::recall(context_, source.peer, request);
-    // A disk that has failed goes on listing what all others have let go.
-    const auto health = context_.roll.health(source.peer);
-    if (!reply) co_return health && !health->disk_works() && wanted <= store_.let_go_through(job);
+    if (!reply) co_return false;
     std::erase_if(reply->reports, [&](const store::Published& report) { return report.window > wanted; });
     if (reply->reports.empty()) co_return !reply->emptied;
     if (reply->reports.back().window < wanted) {  // so many do not fit in a reply

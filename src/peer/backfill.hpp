@@ -14,6 +14,8 @@ class Backfill {
  private:
   wire::Task<> keep_comparing();
   wire::Task<bool> compare(std::set<wire::Address> peers);
+  // Whether it lacks some of those reports, and has room for them.
+  bool wants(const std::string& job, const cluster::Holding& file) const;
   // For a job of a group that this peer does not serve yet: whether it has a recent report to reach back from.
   wire::Task<bool> begin_at_the_end(std::string job, cluster::Holding source);
   // Those that it is wanted in, and all of whose servers it could compare its reports with.

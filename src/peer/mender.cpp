@@ -72,20 +72,16 @@ wire::Task<> Mender::keep_mending() {
       if (retrying && context_.roll.own_health().current && !salvaged_.contains(file)) co_await salvage(file);
     }
     const std::vector<Damage> all = store_.damage();
-    const auto count = [&](Outcome outcome) {
-      return std::ranges::count_if(all, [&](const Damage& damage) {
-        const auto last = outcomes_.find({damage.job, damage.first});
-        return last != outcomes_.end() && last->second == outcome;
-      });
+    const auto is_only_elsewhere = [&](const Damage& damage) {
+      return only_elsewhere_.contains({damage.job, damage.first});
     };
-    context_.hides_reports = count(Outcome::only_elsewhere) + count(Outcome::aged_out) < std::ssize(all);
     cluster::Health& health = context_.roll.own_health();
-    health.cannot_mend = !health.disk_full && count(Outcome::only_elsewhere) > 0;
+    health.cannot_mend = !health.disk_full && std::ranges::any_of(all, is_only_elsewhere);
     for (const Damage& damage : all) {
       if (damage.abandoned && !retrying) continue;
       const Outcome outcome = co_await mend(damage);
-      outcomes_.erase({damage.job, damage.first});
-      if (outcome != Outcome::mended) outcomes_[{damage.job, damage.first}] = outcome;
+      only_elsewhere_.erase({damage.job, damage.first});
+      if (outcome == Outcome::only_elsewhere) only_elsewhere_.emplace(damage.job, damage.first);
       if (outcome == Outcome::mended && damage.abandoned) ++context_.roll.own_health().refiled;
       const Nanos patience = outcome == Outcome::failed ? kAbandonAfter : kSetAsideAfter;
       if (outcome == Outcome::mended || outcome == Outcome::only_elsewhere || damage.abandoned ||
@@ -131,20 +127,17 @@ wire::Task<Mender::Outcome> Mender::mend(Damage damage) {
   if (passed) co_return Outcome::mended;
   Outcome outcome = context_.mirror.loaded() ? Outcome::nobody_has_them : Outcome::failed;
   bool is_elsewhere = false;
-  std::set<bool> have_let_go;  // the answers of the keepers that stay
   for (const wire::Address& peer : cluster::keepers(context_)) {
     if (peer == context_.self.peer) continue;
-    std::optional<Fetched> fetched;
+    std::optional<std::vector<store::Published>> fetched;
     if (context_.roll.health(peer)) fetched = co_await fetch(peer, damage);
     const cluster::LedgerState& ledger = context_.ledger();
     const bool goes_on_keeping =
         ledger.peers.contains(peer) && ledger.peers.at(peer)->is_to_stay() && ledger.keeping->serves(peer, damage.job);
-    if (goes_on_keeping) have_let_go.insert(fetched && fetched->aged_out);
-    if (fetched && fetched->reports.empty()) continue;
+    if (fetched && fetched->empty()) continue;
     outcome = Outcome::failed;
     if (!fetched) continue;
-    const auto restore = [&store = store_,
-                          all = std::make_shared<std::vector<store::Published>>(std::move(fetched->reports))] {
+    const auto restore = [&store = store_, all = std::make_shared<std::vector<store::Published>>(std::move(*fetched))] {
       try {
         store.restore(*all);
         return Outcome::mended;
@@ -159,11 +152,10 @@ wire::Task<Mender::Outcome> Mender::mend(Damage damage) {
     if (restored == Outcome::mended) co_return restored;
     is_elsewhere |= restored != Outcome::failed && goes_on_keeping;
   }
-  if (outcome == Outcome::nobody_has_them && have_let_go == std::set{true}) outcome = Outcome::aged_out;
   co_return is_elsewhere ? Outcome::only_elsewhere : outcome;
 }
 
-wire::Task<std::optional<Mender::Fetched>> Mender::fetch(wire::Address peer, Damage damage) {
+wire::Task<std::optional<std::vector<store::Published>>> Mender::fetch(wire::Address peer, Damage damage) {
   std::vector<store::Published> reports;
   for (WindowId after = damage.first - 1; after < damage.last;) {
     const auto limit = static_cast<std::uint32_t>(std::min<WindowId>(damage.last - after, cluster::kRecallReports));
@@ -172,15 +164,14 @@ wire::Task<std::optional<Mender::Fetched>> Mender::fetch(wire::Address peer, Dam
     if (!reply) co_return std::nullopt;
     if (reply->reports.empty() || reply->reports.front().previous > after) {
       if (reply->emptied || reply->archived == 0) co_return std::nullopt;
-      const WindowId last_lacked = reply->reports.empty() ? damage.last : reply->reports.front().previous;
-      co_return Fetched{.aged_out = std::min(last_lacked, damage.last) <= reply->let_go};
+      co_return std::vector<store::Published>();
     }
     after = reply->reports.back().window;
     for (store::Published& report : reply->reports) {
       if (report.window <= damage.last) reports.push_back(std::move(report));
     }
   }
-  co_return Fetched{std::move(reports)};
+  co_return reports;
 }
 
 }  // namespace holdup::peer

@@ -13,26 +13,22 @@ class Mender {
 
  private:
   using Damage = store::ReportStore::Damage;
-  enum class Outcome { mended, only_elsewhere, aged_out, nobody_has_them, failed };
-  struct Fetched {
-    std::vector<store::Published> reports;  // all of that file's, or none
-    bool aged_out = false;                  // the peer lacks some, and would not keep those
-  };
+  enum class Outcome { mended, only_elsewhere, nobody_has_them, failed };
 
   wire::Task<> keep_mending();
   wire::Task<Outcome> mend(Damage damage);
   // Takes what the store lacks from a file that was set aside, if that can be read again.
   wire::Task<> salvage(std::string file);
-  // Nothing if the peer does not say.
-  wire::Task<std::optional<Fetched>> fetch(wire::Address peer, Damage damage);
+  // All of that file's reports, or none. Nothing if the peer does not say.
+  wire::Task<std::optional<std::vector<store::Published>>> fetch(wire::Address peer, Damage damage);
   // Whether each job that this peer keeps has another keeper that is ready. An unread file does not say whose it is.
   bool other_keepers_are_ready() const;
 
   cluster::Context& context_;
   store::ReportStore& store_;
   std::set<std::string> salvaged_;
-  // Of the last attempt at each damage that is left, by job and first window.
-  std::map<std::pair<std::string, WindowId>, Outcome> outcomes_;
+  // The damage whose last attempt ended so, by job and first window.
+  std::set<std::pair<std::string, WindowId>> only_elsewhere_;
   wire::Scope scope_;
 };
 

@@ -123,6 +123,7 @@ struct Node::Impl {
       co_await wire::sleep(context.loop, kReviewEvery);
       cluster::Health& health = context.roll.own_health();
       health.fails_probe = !disk_passes_probe();
+      health.unread_logs = segments.has_unread_logs();
       health.why_not_ready = why_not_ready();
       health.votes = member_votes();
       health.reconciled = archive.is_reconciled();
@@ -143,7 +144,7 @@ struct Node::Impl {
         .drained = replication::is_drained(context, peer),
         .clock_offset = context.roll.clock_offset(peer),
         .why_not_ready = context.roll.foreign(peer) ? "its directory belongs to another cluster" : health.why_not_ready,
-        .drain_awaits = health.drain_awaits,
+        .drain_awaits = replication::drain_awaits(context, peer),
         .pin_trouble = health.pin_trouble,
         .silent_for = context.roll.silent_for(peer),
         .zone = record.zone,
@@ -226,7 +227,7 @@ struct Node::Impl {
   Backfill backfill{context, reports, archive};
   Mender mender{context, reports};
   replication::Retirer retirer{context, segments};
-  replication::Repair repair{context, segments, reports};
+  replication::Repair repair{context, reports};
   Membership membership;
   Retrieval retrieval{context, segments, exchange};
 

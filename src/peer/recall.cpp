@@ -24,6 +24,8 @@ wire::Task<cluster::Recall::Reply> list_jobs(const store::ReportStore& store, cl
       reply.firsts.push_back(run.first);
     }
   }
+  for (const store::ReportStore::Damage& file : store.damage())
+    reply.unreadable.emplace_back(file.job, file.first, file.last);
   co_return reply;
 }
 
@@ -48,7 +50,6 @@ wire::Task<cluster::Recall::Reply> answer_recall(wire::Loop& loop, store::Report
   if (request.list) return list_jobs(store, std::move(request), blank);
   return wire::offload(loop, wire::Lane::disk, [&store, request = std::move(request), blank] {
     cluster::Recall::Reply reply = blank;
-    reply.let_go = store.let_go_through(request.job);
     std::size_t bytes = 0;
     const auto held = store.range(request.job);
     const WindowId from = request.last && held ? held->last : request.after + 1;

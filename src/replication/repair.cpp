@@ -16,7 +16,10 @@ constexpr Nanos kRetryAfter = 3 * kSecond;
 constexpr Nanos kRetryThinAfter = 10 * kSecond;
 // A pass can be long, so it is begun again only when one window has failed for this long.
 constexpr Nanos kRetryWindowFor = 10 * kSecond;
-constexpr Nanos kQuickStep = 300 * kMillisecond;
+// Copies go into logs in about the order of their age, since a log is deleted whole.
+constexpr WindowId kWindowsOfLikeAge = 8;
+// A step of few events that takes longer has been waiting, as for a slow disk, and needs no rest for that.
+constexpr Nanos kLongestSmallStep = 300 * kMillisecond;
 
 bool any_unsealed_span(const cluster::Context& context, const std::function<bool(const wire::Span&)>& matches) {
   const cluster::LedgerState& ledger = context.ledger();
@@ -40,10 +43,39 @@ bool is_sealed(const cluster::LedgerState& ledger, store::StreamWindow which) {
   });
 }
 
+bool is_draining(const cluster::Context& context, const wire::Address& peer) {
+  const auto record = context.ledger().peers.find(peer);
+  return record != context.ledger().peers.end() && record->second->duty == cluster::Duty::draining;
+}
+
+// Why the copying of a live peer's raw events cannot begin, in words.
+std::string obstacle_to_drain(const cluster::Context& context, const wire::Address& peer) {
+  if (in_unsealed_span(context, [&](const wire::Seat& seat) { return seat.peer == peer; }))
+    return "its last windows are being sealed";
+  return context.roll.health(peer)->unread_logs ? "a file of its raw events, which its log names, cannot be read" : "";
+}
+
+// What a peer that stays has found of the present boot of a live one, as far as that still holds.
+std::optional<cluster::Drain> finding_on(const cluster::Context& context, const wire::Address& peer) {
+  const Disks staying = live_disks(context, true);
+  const auto stays = [&](const LiveDisk& disk) {
+    return staying.contains(disk) && context.ledger().occupied({disk.peer, disk.boot});
+  };
+  const wire::Seat seat{peer, context.roll.health(peer)->boot};
+  std::optional<cluster::Drain> best;
+  for (const LiveDisk& disk : staying) {
+    for (const cluster::Drain& drain : context.roll.health(disk.peer)->drains) {
+      if (drain.leaver == seat && std::ranges::all_of(drain.onto, stays) && (!best || drain.awaits.empty()))
+        best = drain;
+    }
+  }
+  return best;
+}
+
 }  // namespace
 
-Repair::Repair(cluster::Context& context, const store::SegmentStore& segments, store::ReportStore& reports)
-    : context_(context), segments_(segments), reports_(reports), lost_at_(context.loop.now()) {
+Repair::Repair(cluster::Context& context, store::ReportStore& reports)
+    : context_(context), reports_(reports), lost_at_(context.loop.now()) {
   scope_.spawn(recover());
   scope_.spawn(keep_reviewing());
   scope_.spawn(keep_repairing());
@@ -55,12 +87,15 @@ bool unsealed_seat(const cluster::Context& context, const std::function<bool(con
 }
 
 bool is_drained(const cluster::Context& context, const wire::Address& peer) {
-  const auto health = context.roll.health(peer);
-  if (!health || health->drained_onto.empty() || !context.roll.up_to_date()) return false;
-  const auto stays = [&, staying = live_disks(context, true)](const LiveDisk& disk) {
-    return staying.contains(disk) && context.ledger().occupied({disk.peer, disk.boot});
-  };
-  return std::ranges::all_of(health->drained_onto, stays);
+  return is_draining(context, peer) && context.roll.health(peer) && context.roll.up_to_date() &&
+         drain_awaits(context, peer).empty();
+}
+
+std::string drain_awaits(const cluster::Context& context, const wire::Address& peer) {
+  if (!is_draining(context, peer) || !context.roll.health(peer)) return "";
+  if (std::string obstacle = obstacle_to_drain(context, peer); !obstacle.empty()) return obstacle;
+  const std::optional<cluster::Drain> found = finding_on(context, peer);
+  return found ? found->awaits : "its raw events are being copied";
 }
 
 bool Repair::Pass::note(Replicated outcome) {
@@ -68,16 +103,16 @@ bool Repair::Pass::note(Replicated outcome) {
   return outcome != Replicated::failed;
 }
 
-void Repair::Pass::review(Disks now) {
+void Repair::Pass::review(const cluster::Context& context) {
+  Disks now = live_disks(context, !leaver.empty());
   const bool returned = std::ranges::any_of(now, [&](const LiveDisk& disk) { return unheard.contains(disk.peer); });
   disks = disks && !returned && std::ranges::includes(now, *disks) ? std::optional(std::move(now)) : std::nullopt;
 }
 
-Repair::Pass Repair::begin_pass(bool staying_only) const {
-  Pass pass{live_disks(context_, staying_only), staying_only};
+Repair::Pass Repair::begin_pass() const {
+  Pass pass{live_disks(context_)};
   for (const auto& [peer, record] : context_.ledger().peers) {
-    if (!staying_only && (record->duty == cluster::Duty::removed || !context_.roll.health(peer)))
-      pass.unheard.insert(peer);
+    if (record->duty == cluster::Duty::removed || !context_.roll.health(peer)) pass.unheard.insert(peer);
   }
   return pass;
 }
@@ -147,42 +182,33 @@ bool Repair::under_way() const {
 }
 
 // Of the peers that are able to, a near one if there is any.
-bool Repair::first_in_line() const {
+bool Repair::first_in_line(const Disks& among) const {
   std::vector<wire::Address> line;
-  for (const LiveDisk& disk : live_disks(context_)) {
+  for (const LiveDisk& disk : among) {
     if (context_.roll.health(disk.peer)->following) line.push_back(disk.peer);
   }
   std::ranges::stable_partition(line, [&](const wire::Address& peer) { return context_.roll.near(peer); });
   return !line.empty() && line.front() == context_.self.peer;
 }
 
-bool Repair::draining() const {
-  const auto own = context_.ledger().peers.find(context_.self.peer);
-  return own != context_.ledger().peers.end() && own->second->duty == cluster::Duty::draining;
-}
-
-bool Repair::still_seated() const {
-  return in_unsealed_span(context_, [&](const wire::Seat& seat) { return seat.peer == context_.self.peer; });
-}
-
-std::string Repair::drain_awaits() const {
-  if (!draining()) return "";
-  if (still_seated()) return "its last windows are being sealed";
-  if (segments_.has_unread_logs()) return "a file of its raw events, which its log names, cannot be read";
-  if (!drain_.holds()) return "its raw events are being copied";
-  if (context_.hides_reports) return "some of its reports cannot be read, and no other peer has given them";
-  // A peer that cannot write fetches nothing, just as one that is down.
+Disks Repair::heirs() const {
   Disks heirs = live_disks(context_, true);
-  std::erase_if(heirs, [&](const LiveDisk& disk) {
-    const auto& health = context_.roll.health(disk.peer);
-    return !health->disk_works() || health->disk_full;
-  });
+  std::erase_if(heirs, [&](const LiveDisk& disk) { return !disk.works || context_.roll.health(disk.peer)->disk_full; });
+  return heirs;
+}
+
+std::string Repair::rest_of(const Drain& drain) const {
+  const Disks writable = heirs();
+  bool all_heard = true;  // since the groups last moved
   std::vector<wire::Address> with_the_reports;
-  for (const LiveDisk& disk : heirs) {
+  for (const LiveDisk& disk : writable) {
     const auto& health = context_.roll.health(disk.peer);
-    if (health->current && health->archived >= drain_began_) with_the_reports.push_back(disk.peer);
+    if (health->lacks_reports_of.contains(drain.pass.leaver))
+      return "some of its reports cannot be read, and " + disk.peer + " lacks them and has room for them";
+    all_heard &= health->archived >= context_.ledger().keeping->revision;
+    if (health->current && health->archived >= drain.began) with_the_reports.push_back(disk.peer);
   }
-  if (!cluster::Redundancy(context_.ledger()).enough(with_the_reports) || !reports_compared(heirs))
+  if (!all_heard || !cluster::Redundancy(context_.ledger()).enough(with_the_reports) || !reports_compared(writable))
     return "its reports are being copied";
   return pins_doubled() ? "" : "its pinned incidents are being copied";
 }
@@ -221,17 +247,21 @@ wire::Task<> Repair::keep_reviewing() {
     if (all != had || staying != stayed || roomy != had_room) ++lineup_;
     if (!std::ranges::includes(all, had)) lost_at_ = context_.loop.now();
     if (never_had_a_job()) repair_ = {.disks = all, .succeeded = true};
-    repair_.review(all);
-    drain_.review(staying);
-    if (!draining() || still_seated()) drain_.disks.reset();
-
+    repair_.review(context_);
     cluster::Health& health = context_.roll.own_health();
     health.repaired = repair_.holds() ? fingerprint(all) : 0;
-    // Only losing a peer that stays can undo it.
-    if (health.drained_onto.empty() || !drain_.holds()) health.drain_awaits = drain_awaits();
-    health.drained_onto.clear();
-    if (!draining() || !health.drain_awaits.empty()) continue;
-    health.drained_onto.assign(drain_.disks->begin(), drain_.disks->end());
+
+    health.drains.clear();
+    for (auto& [leaver, drain] : drains_) {
+      drain.pass.review(context_);
+      const auto its_seat = [&peer = leaver](const wire::Seat& seat) { return seat.peer == peer; };
+      if (!context_.ledger().occupied({leaver, drain.boot}) || in_unsealed_span(context_, its_seat))
+        drain.pass.disks.reset();
+      if (!drain.pass.holds()) continue;
+      const std::string awaits = drain.ended ? "" : rest_of(drain);
+      drain.ended = awaits.empty();
+      health.drains.push_back({{leaver, drain.boot}, {staying.begin(), staying.end()}, awaits});
+    }
   }
 }
 
@@ -239,13 +269,13 @@ wire::Task<> Repair::keep_reviewing() {
 wire::Task<> Repair::keep_repairing() {
   for (bool early_pass_done = false;;) {
     co_await wire::sleep(context_.loop, kCheckEvery);
-    if (repair_.holds() || passed_somewhere() || !first_in_line()) continue;
+    if (repair_.holds() || passed_somewhere() || !first_in_line(live_disks(context_))) continue;
     const bool early = lost_seats();
     if ((early || peer_away()) && context_.loop.now() < lost_at_ + kSettleFor) continue;
     if (early && early_pass_done && repair_.disks) continue;
 
     const std::uint64_t lineup = lineup_;
-    repair_ = begin_pass(false);
+    repair_ = begin_pass();
     const bool needed = co_await replicate_needed(repair_);
     const bool retained = co_await replicate_retained(repair_);
     early_pass_done = needed && retained && early;
@@ -261,13 +291,17 @@ wire::Task<> Repair::keep_repairing() {
 wire::Task<> Repair::keep_draining() {
   for (;;) {
     co_await wire::sleep(context_.loop, kCheckEvery);
-    if (!context_.mirror.fresh() || !draining() || still_seated() || drain_.holds() || segments_.has_unread_logs())
-      continue;
-    drain_ = begin_pass(true);
-    drain_began_ = context_.ledger().revision;
-    const bool needed = co_await replicate_needed(drain_);
-    if (needed) drain_.succeeded = co_await replicate_retained(drain_);
-    if (!drain_.succeeded) co_await wire::sleep(context_.loop, kSecond);
+    for (const wire::Address& leaver : peers_of(live_disks(context_))) {
+      if (!is_draining(context_, leaver) || !context_.roll.health(leaver) || !context_.mirror.fresh() ||
+          !first_in_line(heirs()) || !obstacle_to_drain(context_, leaver).empty())
+        continue;
+      Drain& drain = drains_[leaver];
+      if (drain.pass.holds() || finding_on(context_, leaver)) continue;
+      drain = {{live_disks(context_, true), leaver}, context_.roll.health(leaver)->boot, context_.ledger().revision};
+      const bool needed = co_await replicate_needed(drain.pass);
+      if (needed) drain.pass.succeeded = co_await replicate_retained(drain.pass);
+      if (!drain.pass.succeeded) co_await wire::sleep(context_.loop, kSecond);
+    }
   }
 }
 
@@ -276,8 +310,8 @@ wire::Task<bool> Repair::replicate_needed(Pass& pass) {
   const auto replicate_job = [&](Manifests manifests) -> wire::Task<bool> {
     bool all = true;
     for (const auto& manifest : manifests) {
-      pass.review(live_disks(context_, pass.staying_only));
-      const Terms terms{.staying_only = pass.staying_only, .needed = manifest};
+      pass.review(context_);
+      const Terms terms{.leaver = pass.leaver, .needed = manifest};
       const Replicated outcome = co_await replicate(context_, {manifest->spec.window, manifest->stream}, terms);
       all = pass.note(outcome) && all;
     }
@@ -297,46 +331,47 @@ wire::Task<bool> Repair::replicate_needed(Pass& pass) {
 
 // All jobs go together, newest first, so that no copy is made only to be retired for another job's.
 wire::Task<bool> Repair::replicate_retained(Pass& pass) {
-  const Terms terms{.staying_only = pass.staying_only};
   store::StreamWindow before{context_.ledger().spans_end() + 1, 0};
   std::deque<store::StreamWindow> next;
   std::size_t at_once = 1;
   Nanos progress_at = context_.loop.now();
-  const auto rest_since = [&](Nanos began) -> wire::Task<> {
-    const Nanos worked = context_.loop.now() - began;
-    co_await wire::sleep(context_.loop, std::max(worked, context_.rest_after(worked)));  // half of the time at most
+  const auto rest_since = [&](Nanos began, bool was_small) -> wire::Task<> {
+    const Nanos took = context_.loop.now() - began, worked = was_small ? std::min(took, kLongestSmallStep) : took;
+    co_await wire::sleep(context_.loop, std::max(worked, context_.rest_after(took)));  // half of the time at most
     progress_at = context_.loop.now();
   };
   for (;;) {
     const Nanos began = context_.loop.now();
     Replicated outcome = Replicated::failed;
     // Small windows of like age share their round trips and syncs.
+    std::uint64_t most_events = 0;
+    const Terms terms{.leaver = pass.leaver, .most_events = &most_events};
     std::vector<wire::Task<Replicated>> copies;
     auto end = next.begin();
-    for (; end != next.end() && end->first + 1 >= next.front().first && copies.size() < at_once; ++end) {
+    for (; end != next.end() && end->first + kWindowsOfLikeAge > next.front().first && copies.size() < at_once; ++end) {
       if (is_sealed(context_.ledger(), *end)) copies.push_back(replicate(context_, *end, terms));
     }
     if (!next.empty()) {
       const std::vector<Replicated> outcomes = co_await wire::gather(context_.loop, std::move(copies));
       if (std::ranges::all_of(outcomes, std::bind_front(&Pass::note, &pass))) outcome = Replicated::fully;
-    } else if (const auto listed = co_await list_windows(context_, before, pass.staying_only)) {
+    } else if (const auto listed = co_await list_windows(context_, before, pass.leaver)) {
       if (!listed->earliest) co_return true;
       before = *listed->earliest;
       next.assign(listed->doubtful.begin(), listed->doubtful.end());
-      pass.review(live_disks(context_, pass.staying_only));
-      co_await rest_since(began);
+      pass.review(context_);
+      co_await rest_since(began, false);
       continue;
     }
-    pass.review(live_disks(context_, pass.staying_only));
+    pass.review(context_);
     if (outcome == Replicated::failed) {
       if (!pass.disks || began > progress_at + kRetryWindowFor) co_return false;
       co_await wire::sleep(context_.loop, kCheckEvery);
       continue;
     }
     next.erase(next.begin(), end);
-    const Nanos worked = context_.loop.now() - began;
-    at_once = worked < kQuickStep ? std::min(2 * at_once, cluster::kJobsAtOnce) : (at_once + 1) / 2;
-    co_await rest_since(began);
+    const std::size_t fitting = kSmallWindowEvents / (most_events + 1);
+    at_once = std::clamp<std::size_t>(std::min(fitting, 2 * at_once), 1, cluster::kJobsAtOnce);
+    co_await rest_since(began, fitting > 1);
   }
 }
 

@@ -12,8 +12,6 @@ namespace {
 using assembler::Stock;
 using Listings = cluster::Replies<cluster::ListSegments>;
 
-// Copying a window up to this size is mostly waiting for syncs, which its slices share if they go side by side.
-constexpr std::uint64_t kSmallWindowEvents = 1'000'000;
 constexpr Nanos kListTimeout = 2 * kSecond;
 
 // A window with a larger slice is not summarised, since a whole page of such would hold up the loop.
@@ -52,7 +50,7 @@ Placement place(const cluster::Context& context, const Listings& listings, const
     const bool stays = context.ledger().peers.at(peer)->duty == cluster::Duty::active;
     const cluster::Health health = context.roll.health(peer).value_or(cluster::Health{});
     const bool unable = !health.disk_works() || (terms.shedding && (health.slow_disk || health.disk_full));
-    if (listing.sheds || unable || (!stays && terms.staying_only)) placement.leaving.insert(peer);
+    if (listing.sheds || unable || (!stays && !terms.leaver.empty())) placement.leaving.insert(peer);
     if (stays && !listing.sheds && !unable) placement.targets.push_back(peer);
     heard += stays && !unable ? 1 : 0;
   }
@@ -93,7 +91,7 @@ wire::Task<Replicated> replicate(cluster::Context& context, store::StreamWindow 
   std::set<wire::Address> peers = peers_of(live_disks(context));
   if (terms.shedding) std::erase_if(peers, [&](const wire::Address& peer) { return !context.roll.responsive(peer); });
   const auto listings = co_await assembler::take_stock(context, peers, stream, window);
-  if (!listings || (terms.staying_only && !listings->contains(context.self.peer))) co_return Replicated::failed;
+  if (!listings || (!terms.leaver.empty() && !listings->contains(terms.leaver))) co_return Replicated::failed;
 
   const Placement placement = place(context, *listings, terms);
   const cluster::Redundancy redundancy(context.ledger());
@@ -101,17 +99,17 @@ wire::Task<Replicated> replicate(cluster::Context& context, store::StreamWindow 
                              terms.shedding};
   const bool thin = wanted.copies < redundancy.copies();
   // Where too many peers have shed a window, the floor is about to pass it, and a pass of repair waits for that.
-  const bool fewer_will_do = terms.shedding || (!placement.all_heard && !terms.staying_only && listings->size() > 1);
+  const bool fewer_will_do = terms.shedding || (!placement.all_heard && terms.leaver.empty() && listings->size() > 1);
   if (placement.targets.empty() || (thin && !fewer_will_do)) co_return Replicated::failed;
 
   const auto replicate_slice = [&](SliceId slice) -> wire::Task<bool> {
     Stock stock(slice, *listings);
-    // This peer is about to give up what it cannot read at present, which may be the last copy.
+    // The leaver is about to give up what it cannot read at present, which may be the last copy.
     std::vector<cluster::SegmentKey> unreadable;
-    if (terms.staying_only) unreadable = listings->at(context.self.peer).unreadable[slice % kSlicesPerWindow];
+    if (!terms.leaver.empty()) unreadable = listings->at(terms.leaver).unreadable[slice % kSlicesPerWindow];
     if (terms.shedding) {
       std::vector<cluster::SegmentKey> own = unreadable;
-      for (const auto& item : listings->at(context.self.peer).slices[slice % kSlicesPerWindow]) own.push_back(item.key);
+      for (const auto& item : listings->at(terms.leaver).slices[slice % kSlicesPerWindow]) own.push_back(item.key);
       std::ranges::sort(own, std::less<segment::Key>());
       stock.keep_only(own);
     }
@@ -123,7 +121,9 @@ wire::Task<Replicated> replicate(cluster::Context& context, store::StreamWindow 
     const Stock::Copied copied = co_await stock.copy(context, stream, targets, wanted);
     co_return copied == Stock::Copied::yes&& whole;
   };
-  const SliceId at_once = events_in(*listings) / redundancy.copies() <= kSmallWindowEvents ? kSlicesPerWindow : 1;
+  const std::uint64_t events = events_in(*listings) / redundancy.copies();
+  if (terms.most_events != nullptr) *terms.most_events = std::max(*terms.most_events, events);
+  const SliceId at_once = events <= kSmallWindowEvents ? kSlicesPerWindow : 1;
   for (SliceId first = first_slice(window); first < first_slice(window + 1); first += at_once) {
     std::vector<wire::Task<bool>> slices;
     for (SliceId slice = first; slice < first + at_once; ++slice) slices.push_back(replicate_slice(slice));
@@ -162,13 +162,14 @@ WindowsPage page_of(const cluster::Replies<SummariseWindows>& replies, const std
 }
 
 wire::Task<std::optional<WindowsPage>> list_windows(cluster::Context& context, store::StreamWindow before,
-                                                    bool staying_only) {
-  const std::set<wire::Address> peers = peers_of(live_disks(context));
+                                                    wire::Address leaver) {
+  std::set<wire::Address> peers = peers_of(live_disks(context));
+  if (!leaver.empty()) peers.insert(leaver);
   const SummariseWindows request{{{}, before}};
   const auto never = [](const cluster::Replies<SummariseWindows>&) { return false; };
   const auto replies = co_await cluster::canvass<SummariseWindows>(context, peers, request, kListTimeout, never);
   if (replies.size() < peers.size()) co_return std::nullopt;
-  Disks counted = live_disks(context, staying_only);
+  Disks counted = live_disks(context, !leaver.empty());
   std::erase_if(counted, [](const LiveDisk& disk) { return !disk.works; });
   co_return page_of(replies, peers_of(counted), cluster::Redundancy(context.ledger()));
 }

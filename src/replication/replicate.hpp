@@ -6,6 +6,9 @@
 
 namespace holdup::replication {
 
+// Copying so many events is mostly waiting for round trips and syncs, which are shared by what goes side by side.
+inline constexpr std::uint64_t kSmallWindowEvents = 1'000'000;
+
 enum class Replicated {
   fully,   // or it has been retired
   thinly,  // too few peers can take it for now, and those have it
@@ -13,10 +16,11 @@ enum class Replicated {
 };
 
 struct Terms {
-  bool staying_only = false;  // this peer is giving its copies up, and no draining peer's count
-  // With that: only this peer's segments matter. Its store is filling, so no peer or disk that is slow is waited for.
+  wire::Address leaver;  // a peer that is giving its copies up, if any; no draining peer's then count
+  // Only the leaver's segments matter. Its store is filling, so no peer or disk that is slow is waited for.
   bool shedding = false;
   cluster::Ref<cluster::Manifest> needed;  // by a report to come, so each of its segments must be found
+  std::uint64_t* most_events = nullptr;    // is raised to the window's, if that is more
 };
 
 // Sees that each of the window's segments that any live peer has is on enough that stay and do not shed it.
@@ -43,9 +47,9 @@ struct WindowsPage {
 // A window has enough copies if, whatever any peer has of a slice, enough of the `counted` peers have just the same.
 WindowsPage page_of(const cluster::Replies<SummariseWindows>& replies, const std::set<wire::Address>& counted,
                     const cluster::Redundancy& redundancy);
-// The stretch before that window. Nothing if a peer does not answer.
+// The stretch before that window. Nothing if a live peer, or the leaver, does not answer.
 wire::Task<std::optional<WindowsPage>> list_windows(cluster::Context& context, store::StreamWindow before,
-                                                    bool staying_only);
+                                                    wire::Address leaver);
 // Answers other peers' `list_windows`. The store must outlive the router.
 void serve_windows(cluster::Context& context, const store::SegmentStore& store);
 

@@ -189,7 +189,7 @@ wire::Task<bool> Retirer::copy_away(store::Floors floors) {
     std::vector<wire::Task<Replicated>> copies;
     for (const store::StreamWindow& each : page) {
       if (each.first < store::floor_in(floors, each.second))
-        copies.push_back(replicate(context_, each, {.staying_only = true, .shedding = true}));
+        copies.push_back(replicate(context_, each, {.leaver = context_.self.peer, .shedding = true}));
     }
     const std::vector<Replicated> outcomes = co_await wire::gather(context_.loop, std::move(copies));
     if (std::ranges::count(outcomes, Replicated::failed) > 0) co_return false;

@@ -33,8 +33,7 @@ struct Job {
   std::deque<Chunk> chunks;  // never empty
   WindowId last = 0;
   std::uint64_t bytes = 0;
-  std::size_t hidden = 0;        // the chunks that are not served: up to the last abandoned one, but never the newest
-  WindowId dropped_through = 0;  // in this boot, as it was past the limits
+  std::size_t hidden = 0;  // the chunks that are not served: up to the last abandoned one, but never the newest
 
   // No report of that chunk is later than this.
   WindowId end_of(std::size_t chunk) const {

@@ -117,12 +117,9 @@ ReportStore::Surplus ReportStore::surplus() const {
   return surplus_of(impl_->jobs, impl_->bytes, impl_->retention);
 }
 
-WindowId ReportStore::let_go_through(const std::string& job) const {
+bool ReportStore::would_keep(const std::string& job, WindowId window) const {
   const std::scoped_lock lock(impl_->mutex);
-  const auto held = impl_->jobs.find(job);
-  WindowId through = held == impl_->jobs.end() ? impl_->evicted_through : held->second.dropped_through;
-  for (const auto& [name, each] : impl_->jobs) through = std::max(through, each.last - impl_->retention.windows - 1);
-  return through;
+  return has_room_for_earlier(impl_->jobs, impl_->bytes, impl_->retention, job, {window, impl_->chunk_bytes});
 }
 
 bool ReportStore::would_drop(const std::string& job, WindowId floor) const {
@@ -137,9 +134,6 @@ std::vector<ReportStore::Range> ReportStore::drop(const Surplus& retired) {
     const std::optional<Range> had = range(name);
     const auto oldest_end = [&](const Job& job) { return job.chunks.size() > 1 ? job.oldest_chunk_end() : had->last; };
     while (impl_->jobs.contains(name) && oldest_end(impl_->jobs.at(name)) < floor) {
-      std::unique_lock lock(impl_->mutex);
-      impl_->jobs.at(name).dropped_through = oldest_end(impl_->jobs.at(name));
-      lock.unlock();
       impl_->drop_oldest_chunk(impl_->jobs.find(name));
     }
     std::erase_if(impl_->aside, [&, group = group_of(name), floor = floor](const auto& file) {

@@ -95,8 +95,8 @@ class ReportStore {
   Surplus surplus() const;
   // Whether its limits could have had a job's last report deleted, once that is so far behind the newest.
   bool may_have_aged_out(WindowId age) const;
-  // Its limits would not keep the job's reports through this window: they are too old, or it has just dropped them.
-  WindowId let_go_through(const std::string& job) const;
+  // Whether its limits would keep the job's report of that window, if it had it.
+  bool would_keep(const std::string& job, WindowId window) const;
   // Whether the job's oldest file lies wholly before that window.
   bool would_drop(const std::string& job, WindowId floor) const;
   // Deletes the files that lie wholly before those windows. Returns the jobs of which nothing is left. Throws Error.

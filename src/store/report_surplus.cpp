@@ -47,4 +47,25 @@ ReportStore::Surplus surplus_of(const Jobs& held, std::uint64_t bytes, ReportSto
   return surplus;
 }
 
+// A full store is short of its budget by the last file that it dropped, so it needs room for two.
+bool has_room_for_earlier(const Jobs& held, std::uint64_t bytes, ReportStore::Retention retention,
+                          const std::string& name, Chunk earlier) {
+  if (const auto job = held.find(name); job != held.end()) {
+    if (job->second.chunks.front().first <= earlier.first) return true;
+    earlier.bytes = std::max(earlier.bytes, std::ranges::max(job->second.chunks, {}, &Chunk::bytes).bytes);
+  }
+  earlier.bytes *= 2;
+  earlier.gap_after = earlier.first;
+  const auto outdates_it = [&](const auto& job) { return job.second.last - earlier.first > retention.windows; };
+  if (std::ranges::any_of(held, outdates_it)) return false;
+  if (bytes + earlier.bytes <= retention.bytes - retention.bytes / kPartForNewReports) return true;
+
+  Jobs jobs = held;
+  Job& job = jobs[name];
+  job.chunks.push_front(earlier);
+  job.bytes += earlier.bytes;
+  job.last = std::max(job.last, earlier.first);
+  return !surplus_of(jobs, bytes + earlier.bytes, retention).contains(name);
+}
+
 }  // namespace holdup::store::report_chunks

@@ -11,5 +11,8 @@ inline constexpr WindowId kEndedAfterWindows = 600;
 
 // `bytes` is what all those jobs take.
 ReportStore::Surplus surplus_of(const Jobs& held, std::uint64_t bytes, ReportStore::Retention retention);
+// Whether a chunk like that one, of a single window, would be no surplus in the job's history.
+bool has_room_for_earlier(const Jobs& held, std::uint64_t bytes, ReportStore::Retention retention,
+                          const std::string& name, Chunk earlier);
 
 }  // namespace holdup::store::report_chunks

@@ -1,5 +1,4 @@
 // Disks that fail, hang or cannot be read while their peers run on, beside shedding, drains and repair.
-#include "analysis/open_bugs.hpp"
 #include "peer/stores_fixture.hpp"
 #include "store/samples.hpp"
 
@@ -176,7 +175,7 @@ TEST_F(UnsoundDisks, OneThatHasFailedIsDrainedThoughThoseFullPeersHaveRestartedI
   world.run_for(20 * kSecond);
   for (const char* peer : {"a", "b", "c"}) restart_with_its_disk(peer);
   drain("d");
-  EXPECT_OPEN_BUG(1015, run_until([&] { return drained("d"); }, 90 * kSecond), true);
+  EXPECT_TRUE(run_until([&] { return drained("d"); }, 90 * kSecond));
 }
 
 TEST_F(UnsoundDisks, OneThatHasFailedIsDrainedOntoAPeerThatJoinedAnIdleCluster) {
@@ -191,7 +190,29 @@ TEST_F(UnsoundDisks, OneThatHasFailedIsDrainedOntoAPeerThatJoinedAnIdleCluster) 
   start("d");
   world.run_for(10 * kSecond);
   drain("c");
-  EXPECT_OPEN_BUG(1262, run_until([&] { return drained("c"); }, 60 * kSecond), true);
+  EXPECT_TRUE(run_until([&] { return drained("c"); }, 60 * kSecond));
+}
+
+TEST_F(UnsoundDisks, OneThatHangsIsDrainedThoughItsOwnPinsNeverReport) {
+  retention.bytes = 16 * kKiB;
+  run_on({{"a", 200}, {"b", 200}, {"c", 200}, {"d", 200}});
+  peers.at("d").node.note_pins_doubled(0);
+  peers.at("d").loop.hang_disk_for(3600 * kSecond);
+  world.run_for(40 * kSecond);
+  restart_with_its_disk("a");
+  drain("d");
+  EXPECT_TRUE(run_until([&] { return drained("d"); }, 60 * kSecond));
+  EXPECT_EQ(fewest_copies("job", 0, published(), {"a", "b", "c"}), 2);
+}
+
+TEST_F(UnsoundDisks, ADrainWaitsForThePinsOnTheWordOfThePeersThatStay) {
+  run_on({{"a", 200}, {"b", 200}, {"c", 200}, {"d", 200}});
+  for (const char* peer : {"a", "b", "c"}) peers.at(peer).node.note_pins_doubled(0);
+  drain("d");
+  EXPECT_FALSE(run_until([&] { return drained("d"); }, 30 * kSecond));
+  EXPECT_EQ(peers.at("b").node.status().peers.back().drain_awaits, "its pinned incidents are being copied");
+  for (const char* peer : {"a", "b", "c"}) peers.at(peer).node.note_pins_doubled(peers.at(peer).node.status().lineup);
+  EXPECT_TRUE(run_until([&] { return drained("d"); }, 2 * kSecond));
 }
 
 TEST_F(UnsoundDisks, OneThatHasFailedIsNotDrainedOfReportsThatOthersWouldKeep) {
@@ -244,7 +265,7 @@ TEST_F(UnsoundDisks, ADrainEndsThoughAllSyncsAreSlow) {
   world.run_for(60 * kSecond);
   for (auto& [address, peer] : peers) peer.loop.disk_delay = 100 * kMillisecond;
   drain("d");
-  EXPECT_OPEN_BUG(924, run_until([&] { return drained("d"); }, 60 * kSecond), true);
+  EXPECT_TRUE(run_until([&] { return drained("d"); }, 60 * kSecond));
 }
 
 TEST_F(UnsoundDisks, ReportsThatWereSetAsideAreTakenBackIfNoOtherPeerHasThem) {

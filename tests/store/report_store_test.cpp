@@ -222,6 +222,17 @@ TEST_F(Reports, ThatAnEarlierReleaseSetAsideStayUntilTheirWindowsAreRetired) {
   EXPECT_THAT(disk.list(), testing::Not(testing::Contains(superseded)));
 }
 
+TEST_F(Reports, WouldKeepEarlierOnesOnlyWithinBothLimitsAlsoAfterARestart) {
+  keep(reports("job", 2000, 2010));
+  EXPECT_TRUE(store->would_keep("job", 1999) && store->would_keep("other", 1999));
+  EXPECT_FALSE(store->would_keep("job", 1000) || store->would_keep("other", 1000));
+  keep(reports("job", 2011, 2500, 1000));
+  reopen();
+  ASSERT_GT(range("job").first, 2000);
+  EXPECT_FALSE(store->would_keep("job", range("job").first - 1));
+  EXPECT_TRUE(store->would_keep("small", 2499));
+}
+
 TEST_F(Reports, GivesUpTheOldestByAgeAndByBytes) {
   keep(reports("ended", 1, 10));
   keep(reports("job", 1000, 1010));
