@@ -13,6 +13,8 @@ Each has a paragraph of its own, so that changes to two of them merge. When you 
 
 **1067.** More than a slice's stated limit could be acknowledged. Fixed, by [stating the limit that holds](1067-a-slices-limit-is-each-holders.md). `SliceLimit.*` reaches it.
 
+**1161.** The cluster was Healthy beside pins with one copy. Fixed, as [a pin is kept twice or not at all](../pins-twice-or-not-at-all.md), with `Overfull.*` and `FullShelf.StatusCountsThePinsThatNoOtherQuotaHasRoomFor`.
+
 **1183.** A full disk shortened a third peer's history. [Fixed](1183-a-full-disk-seconded-the-floor.md), with `sim_upkeep_1420400106` and `Rooms.AFullDiskSecondsNothingThatLargerPeersCouldHold`.
 
 **1301.** A process restarts cleanly and its successor cannot reach the cluster. Every later report is `complete`. Open.
@@ -93,7 +95,6 @@ These are open, the worst of each kind first.
 | bug | what is left |
 |---|---|
 | 309, 1105 | False `complete`. A new coordinator repeats an earlier vouch's block and means another process, which is listed for only 60 s. Or all processes fall silent after their coordinator has closed, and only some return. |
-| 1161 | Pins past full quotas can lack copies under Healthy. |
 | 343, 344, 348, 960, 963, 1002, 1003, 1064, 1121, 1195, 1197, 1242 | False all-clears or clean ends: small or gradual losses, an elastic job's lost sinks, 344's cut in SQL and its stop under high availability, mpi4py's `sys.exit` and `finally`, two forms of Flink's requests, one of `sigwait`, and Dask keys that name a tenant. |
 | 331, 332, 334 to 342, 345, 346, 519, 812, 964, 965, 967, 977, 1027, 1040, 1122, 1185, 1196, 1200 | Wrong or late answers, and pages for healthy jobs. Two of 96 traces miss the bar. No fix of 1122, 1185 or 1196 has been tried. |
 | 1102, 1104, 1110, 1112, 1193 | Processes are listed without need, after coordinators overlap, a coordinator's clock jumps, or a hello comes after a stop. |

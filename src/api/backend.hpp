@@ -34,10 +34,8 @@ class Backend {
   virtual void lease(const peer::Lease& lease, const store::Published& report) = 0;
   // Has the ledger record that this peer gives up these pins. Returns whether their files may be deleted.
   virtual bool retire_pins(const std::vector<std::string>& names) = 0;
-  // Every pinned incident had two copies on peers that stay, as of that `Status::lineup`; or may not have, if it is 0.
-  virtual void note_pins_doubled(std::uint64_t lineup) = 0;
-  // What keeps pins from having two copies, in words that follow this peer's name; or nothing. Every peer is told.
-  virtual void note_pin_trouble(const std::string& trouble) = 0;
+  // Every peer is told of the trouble.
+  virtual void note_pins(const peer::PinState& pins) = 0;
   // These return what was done, in words, and throw Error if it was refused.
   virtual std::string administer(peer::Order order, const std::string& peer) = 0;
   virtual std::string accept_pace(const std::string& job) = 0;

@@ -248,8 +248,8 @@ Response get_own_pins(const Call& call) {
   return json_response({{"budget_bytes", call.services.pins.usage().budget_bytes},
                         {"pins", to_json(stock.shelf.pins())},
                         {"leaving", to_json(stock.leaving)},
-                        {"lent", to_json(stock.lent)},
-                        {"borrowed", to_json(stock.borrowed)},
+                        {"unreadable", to_json(stock.unreadable)},
+                        {"inherited", stock.inherited},
                         {"gone", to_json(stock.gone)}});
 }
 

@@ -1,220 +1,193 @@
 #include "api/pin_plan.hpp"
 
 #include <algorithm>
-#include <set>
-#include <utility>
+#include <span>
 
 #include "base/hash.hpp"
 
 namespace holdup::api {
 namespace {
 
-constexpr std::uint64_t kPartForLatestPins = 16;  // of a quota
+struct RankedPin : Pin {
+  std::ptrdiff_t holders = 0;
+  bool may_lack_copies = false;  // no room that is freed would give it enough, or its keepers are at work
+};
 
-class PinPlanner {
+std::vector<RankedPin> rank_pins(const std::vector<PeerShelf>& peers, const PinTerms& terms) {
+  PinSizes all, depths;
+  for (const PeerShelf& peer : peers) {
+    all.insert(peer.shelf.pins().begin(), peer.shelf.pins().end());
+    all.insert(peer.leaving.begin(), peer.leaving.end());
+  }
+  std::vector<Pin> pins = oldest_first(all);
+  std::ranges::reverse(pins);
+  std::vector<RankedPin> ranked;
+  std::map<std::uint64_t, std::uint64_t> job_bytes;
+  for (const Pin& pin : pins) {
+    job_bytes[pin.id.job_hash] += pin.bytes;
+    depths[pin.id] = ranked.empty() ? 0 : job_bytes[pin.id.job_hash];
+    std::vector<std::string> large_enough;
+    for (const PeerShelf& peer : peers) {
+      if (peer.staying && pin.bytes <= peer.shelf.budget_bytes()) large_enough.push_back(peer.peer);
+    }
+    ranked.push_back({pin, std::ssize(holders_of(pin.id, peers)),
+                      !terms.redundancy.enough(large_enough) || terms.being_written.contains(pin.id)});
+  }
+  std::ranges::stable_sort(ranked, {}, [&](const Pin& pin) { return depths.at(pin.id); });
+  return ranked;
+}
+
+// One way to put pins on the shelves, which begins with all of them empty.
+class PinPacking {
  public:
-  PinPlanner(std::vector<PeerShelf> peers, const cluster::Redundancy& redundancy,
-             const std::vector<std::string>& absent)
-      : peers_(std::move(peers)), redundancy_(redundancy), absent_(absent) {
-    PinSizes all, depths;
-    for (const PeerShelf& peer : peers_) {
-      all.insert(peer.shelf.pins().begin(), peer.shelf.pins().end());
-      all.insert(peer.leaving.begin(), peer.leaving.end());
+  enum class Copies { existing, any };
+
+  // New copies go to the `favourite` if they can.
+  PinPacking(const std::vector<PeerShelf>& peers, const PinTerms& terms, std::span<const RankedPin> pins,
+             const PeerShelf* favourite = nullptr)
+      : terms_(terms), pins_(pins), favourite_(favourite), keepers_(pins.size()) {
+    for (const PeerShelf& peer : peers) {
+      if (peer.staying) shelves_.push_back({&peer, 0, peer.shelf.bytes()});
     }
-    ranked_ = oldest_first(all);
-    std::ranges::reverse(ranked_);
-    std::map<std::uint64_t, std::uint64_t> job_bytes;
-    for (std::uint64_t bytes = 0; const Pin& pin : ranked_) {
-      later_bytes_[pin.id] = std::exchange(bytes, bytes + pin.bytes);
-      depths[pin.id] = job_bytes[pin.id.job_hash] += pin.bytes;
-      keepers_[pin.id] = keepers_of(pin.id, peers_);
-    }
-    std::ranges::stable_sort(ranked_, {}, [&](const Pin& pin) { return depths.at(pin.id); });
   }
 
-  std::vector<PinCopy> plan() && {
-    for (PeerShelf& peer : peers_) {
-      for (const auto& [id, bytes] : peer.lent) give_back({id, bytes}, peer);
+  // Gives each pin that `matches`, by rank, keepers until it has so many or there is no room.
+  template <class Matches>
+  void give(int count, Copies copies, Matches matches) {
+    for (std::size_t i = 0; i < pins_.size(); ++i) {
+      if (matches(pins_[i])) give(pins_[i], keepers_[i], count, copies);
     }
-    full_.clear();
-    for (const Pin& pin : ranked_) place(pin);
-    return std::move(plan_);
   }
 
- private:
-  // What makes way for a copy, if free room is not enough.
-  enum class Room { needless_copies, lesser_spares, lesser_pins };
-
-  void give_back(const Pin& pin, PeerShelf& lender) {
-    const std::vector<std::string> keepers = keepers_of(pin.id, peers_);
-    const auto source = std::ranges::find_if(peers_, [&](const PeerShelf& peer) { return peer.can_give(pin.id); });
-    if (is_away_ || !lender.staying || lender.disk_full || source == peers_.end() || redundancy_.enough(keepers) ||
-        !redundancy_.adds(keepers, lender.peer))
-      return;
-    put({pin, source->peer, lender.peer}, lender, Room::lesser_spares);
-  }
-
-  void place(const Pin& pin) {
-    placed_.insert(pin.id);
-    std::vector<std::string> keepers = keepers_of(pin.id, peers_);
-    std::vector<PeerShelf*> sources, targets;
-    bool drains = false;
-    for (PeerShelf& peer : peers_) {
-      if (peer.can_give(pin.id)) sources.push_back(&peer);
-      if (peer.staying && !(is_away_ && peer.disk_full) && pin.bytes <= peer.shelf.budget_bytes())
-        targets.push_back(&peer);
-      drains |= !peer.staying && peer.shelf.pins().contains(pin.id);
+  bool is_whole() const {
+    for (std::size_t i = 0; i < pins_.size(); ++i) {
+      if (!pins_[i].may_lack_copies && !terms_.redundancy.enough(keepers_[i])) return false;
     }
-    if (sources.empty() || redundancy_.enough(keepers)) return;
-    std::ranges::sort(targets, {},
-                      [&](const PeerShelf* peer) { return hash(peer->peer, pin.id.job_hash + pin.id.from); });
-    const auto may_take = [&](Room room, const PeerShelf& target) {
-      const bool is_latest = later_bytes_.at(pin.id) <= target.shelf.budget_bytes() / kPartForLatestPins;
-      if (!is_away_) return room != Room::lesser_spares;
-      const auto is_spare = [&](const auto& held) { return keepers_.at(held.first).size() > 1; };
-      if (drains && keepers.empty())
-        return room != Room::lesser_pins || std::ranges::none_of(target.shelf.pins(), is_spare);
-      return room == Room::needless_copies || (room == Room::lesser_spares ? is_latest : later_bytes_.at(pin.id) == 0);
-    };
-    const auto offer_where = [&](const auto& is_wanted) {
-      for (const Room room : {Room::needless_copies, Room::lesser_spares, Room::lesser_pins}) {
-        for (PeerShelf* target : targets) {
-          if (!is_wanted(target->peer) || !may_take(room, *target)) continue;
-          if (put({pin, sources[keepers.size() % sources.size()]->peer, target->peer}, *target, room))
-            keepers.push_back(target->peer);
-        }
-      }
-    };
-    offer_where(
-        [&](const std::string& peer) { return !redundancy_.enough(keepers) && redundancy_.adds(keepers, peer); });
-    // If no other zone has room, a copy in the same one still outlasts a disk.
-    offer_where([&](const std::string& peer) {
-      return std::ssize(keepers) < redundancy_.copies() && std::ranges::count(keepers, peer) == 0;
-    });
-  }
-
-  // Plans the copy, if that room is enough for it.
-  bool put(PinCopy copy, PeerShelf& target, Room room) {
-    const std::tuple attempt(&target, copy.pin.id.job_hash, room);
-    const bool has_room = target.shelf.has_room_for(copy.pin.bytes);
-    if (!has_room && full_.contains(attempt)) return false;
-    const std::vector<PinId> victims =
-        room == Room::lesser_pins ? evicted_for(copy.pin, target) : displaced_for(copy.pin, target, room);
-    if (!has_room && victims.empty()) {
-      full_.insert(attempt);
-      return false;
-    }
-    for (const PinId& id : victims) {
-      target.shelf.remove(id);
-      std::erase(keepers_.at(id), target.peer);
-    }
-    target.shelf.put(copy.pin);
-    copy.evicts = !has_room && room == Room::lesser_pins;
-    if (!copy.evicts) copy.displaces = victims;
-    copy.borrows = is_away_;
-    plan_.push_back(std::move(copy));
     return true;
   }
 
-  // These two give nothing if the room cannot be had.
-  std::vector<PinId> evicted_for(const Pin& pin, const PeerShelf& target) const {
-    std::vector<PinId> surplus = target.shelf.surplus(pin);
-    if (std::ranges::any_of(surplus, [&](const PinId& id) { return placed_.contains(id); })) surplus.clear();
-    return surplus;
-  }
-
-  std::vector<PinId> displaced_for(const Pin& pin, const PeerShelf& target, Room room) const {
-    std::vector<PinId> displaced;
-    std::uint64_t bytes = target.shelf.bytes() + pin.bytes;
-    const auto fits = [&] { return bytes <= target.shelf.budget_bytes(); };
-    for (const Room from : {Room::needless_copies, room}) {
-      for (auto held = ranked_.rbegin(); held != ranked_.rend() && !fits(); ++held) {
-        if (!may_displace(held->id, target, from) || std::ranges::count(displaced, held->id) > 0) continue;
-        displaced.push_back(held->id);
-        bytes -= target.shelf.pins().at(held->id);
+  PinPlan plan() const {
+    PinPlan plan;
+    for (std::size_t i = 0; i < pins_.size(); ++i) {
+      const Pin& pin = pins_[i];
+      if (!keepers_[i].empty()) plan.keepers[pin.id] = keepers_[i];
+      plan.short_of_room += terms_.redundancy.enough(keepers_[i]) || terms_.being_written.contains(pin.id) ? 0 : 1;
+      for (const Shelf& shelf : shelves_) {
+        if (plan.gives(pin.id, shelf.peer->peer) && !shelf.peer->can_give(pin.id))
+          plan.copies.push_back({pin, shelf.peer->peer});
       }
     }
-    if (!fits()) displaced.clear();
-    return displaced;
+    return plan;
   }
 
-  bool may_displace(const PinId& id, const PeerShelf& target, Room room) const {
-    if (!target.shelf.pins().contains(id)) return false;
-    const std::vector<std::string>& keepers = keepers_.at(id);
-    const bool may_be_spare = room == Room::lesser_spares && !placed_.contains(id);
-    if (!may_be_spare && std::ssize(keepers) <= redundancy_.copies()) return false;
-    std::vector<std::string> others = keepers;
-    std::erase(others, target.peer);
-    return may_be_spare ? outlast_what_may_follow(others) : redundancy_.enough(others);
-  }
+ private:
+  struct Shelf {
+    const PeerShelf* peer = nullptr;
+    std::uint64_t given_bytes = 0;
+    std::uint64_t crowded_bytes = 0;  // what it has now, and the copies that it is to get
+  };
 
-  // The absence is one failure. The cluster is still to survive one more if it tolerates two, or the rest of that zone.
-  bool outlast_what_may_follow(const std::vector<std::string>& keepers) const {
-    const auto has_them_all = [&](const std::string& peer) {
-      return redundancy_.in_zone_of(peer, keepers) == std::ssize(keepers);
+  void give(const RankedPin& pin, std::vector<std::string>& keepers, int count, Copies copies) {
+    const cluster::Redundancy& redundancy = terms_.redundancy;
+    if (redundancy.count(keepers) >= count) return;
+    std::vector<Shelf*> line;
+    for (Shelf& shelf : shelves_) {
+      const PeerShelf& peer = *shelf.peer;
+      const bool takes_copy = !peer.disk_full && !terms_.being_written.contains(pin.id);
+      const bool may_keep =
+          copies == Copies::existing ? peer.shelf.pins().contains(pin.id) : peer.can_give(pin.id) || takes_copy;
+      if (may_keep && shelf.given_bytes + pin.bytes <= peer.shelf.budget_bytes()) line.push_back(&shelf);
+    }
+    std::ranges::sort(line, {}, [&](const Shelf* shelf) {
+      const PeerShelf& peer = *shelf->peer;
+      const bool is_crowded = shelf->crowded_bytes + pin.bytes > peer.shelf.budget_bytes();
+      return std::tuple(!peer.shelf.pins().contains(pin.id), !peer.can_give(pin.id), &peer != favourite_, is_crowded,
+                        hash(peer.peer, pin.id.job_hash + pin.id.from));
+    });
+    const auto take = [&](Shelf& shelf) {
+      keepers.push_back(shelf.peer->peer);
+      shelf.given_bytes += pin.bytes;
+      shelf.crowded_bytes += shelf.peer->shelf.pins().contains(pin.id) ? 0 : pin.bytes;
     };
-    return std::ssize(keepers) >= redundancy_.tolerate() &&
-           !(redundancy_.zones_bind() && std::ranges::any_of(absent_, has_them_all));
+    for (Shelf* shelf : line) {
+      if (redundancy.count(keepers) < count && redundancy.adds(keepers, shelf->peer->peer)) take(*shelf);
+    }
+    // If no other zone has room, a copy in the same one still outlasts a disk.
+    for (Shelf* shelf : line) {
+      if ((terms_.cautious || pin.may_lack_copies) && std::ssize(keepers) < count &&
+          std::ranges::count(keepers, shelf->peer->peer) == 0)
+        take(*shelf);
+    }
   }
 
-  std::vector<PeerShelf> peers_;  // as the plan so far leaves them
-  const cluster::Redundancy& redundancy_;
-  const std::vector<std::string>& absent_;
-  const bool is_away_ = !absent_.empty();
-  std::vector<Pin> ranked_;
-  PinSizes later_bytes_;                               // of all jobs' later pins
-  std::map<PinId, std::vector<std::string>> keepers_;  // not counting the copies that are only planned
-  std::set<PinId> placed_;
-  std::set<std::tuple<PeerShelf*, std::uint64_t, Room>> full_;  // where there is no such room for a job's older pins
-  std::vector<PinCopy> plan_;
+  const PinTerms& terms_;
+  const std::span<const RankedPin> pins_;
+  const PeerShelf* const favourite_;
+  std::vector<std::vector<std::string>> keepers_;  // of each of those
+  std::vector<Shelf> shelves_;
 };
 
-// Puts the shelf back as it was before an absence, and adds the steps. Returns whether that loses no pin, and fits.
-bool undo_absence(PeerShelf& peer, const std::vector<PeerShelf>& peers, std::vector<PinCopy>& steps) {
-  const auto steady_holder = [&](const PinId& id) {
-    return std::ranges::find_if(
-        peers, [&](const PeerShelf& other) { return other.shelf.pins().contains(id) && !other.borrowed.contains(id); });
-  };
-  std::vector<PinId> returned;
-  for (const auto& [id, bytes] : peer.borrowed) {
-    if (steady_holder(id) == peers.end()) return false;
-    returned.push_back(id);
-    peer.shelf.remove(id);
+PinPlan plan_cautiously(const std::vector<PeerShelf>& peers, const PinTerms& terms, std::span<const RankedPin> pins) {
+  using enum PinPacking::Copies;
+  // The absence is one failure, and the cluster is still to survive another if it tolerates two.
+  const int enough = terms.redundancy.copies(), least = enough - 1;
+  const auto all = [](const RankedPin& /*pin*/) { return true; };
+  PinPacking packing(peers, terms, pins);
+  packing.give(enough, any, [&](const RankedPin& pin) { return &pin == pins.data(); });
+  packing.give(least, existing, [&](const RankedPin& pin) { return pin.holders <= least; });
+  packing.give(least, any, all);
+  packing.give(enough, existing, all);
+  packing.give(enough, any, all);
+  return packing.plan();
+}
+
+// Pins with more copies than they need come last, and keep those for which there is still room. After an absence, the
+// pins that made way all fit again on the peer that they left, so each peer has a turn as the favourite.
+std::optional<PinPlan> plan_whole(const std::vector<PeerShelf>& peers, const PinTerms& terms,
+                                  std::span<const RankedPin> pins) {
+  using enum PinPacking::Copies;
+  const int enough = terms.redundancy.copies();
+  const auto has_spares = [&](const RankedPin& pin) { return pin.holders > enough; };
+  const std::size_t turns = std::ranges::any_of(pins, has_spares) ? peers.size() : 0;
+  for (std::size_t turn = 0; turn <= turns; ++turn) {
+    PinPacking packing(peers, terms, pins, turn == 0 ? nullptr : &peers[turn - 1]);
+    packing.give(enough, existing, std::not_fn(has_spares));
+    packing.give(enough, any, std::not_fn(has_spares));
+    packing.give(enough, any, has_spares);
+    if (packing.is_whole()) return packing.plan();
   }
-  if (!returned.empty()) steps.push_back({.target = peer.peer, .displaces = std::move(returned)});
-  for (const auto& [id, bytes] : peer.lent) {
-    const auto source = steady_holder(id);
-    if (source == peers.end() || !peer.staying || peer.disk_full || !peer.shelf.has_room_for(bytes)) return false;
-    steps.push_back({{id, bytes}, source->peer, peer.peer});
-    peer.shelf.put({id, bytes});
-  }
-  return true;
+  return std::nullopt;
 }
 
 }  // namespace
 
-bool PinCopy::suits(PinShelf shelf) const {
-  for (const PinId& id : displaces) shelf.remove(id);
-  return evicts ? shelf.would_keep(pin) : shelf.has_room_for(pin.bytes);
+bool PinPlan::is_in_place(const PinId& id, const std::vector<PeerShelf>& peers) const {
+  return std::ranges::all_of(peers, [&](const PeerShelf& peer) {
+    return !peer.staying || peer.shelf.pins().contains(id) == gives(id, peer.peer);
+  });
 }
 
-std::vector<PinCopy> plan_pin_copies(std::vector<PeerShelf> peers, const cluster::Redundancy& redundancy,
-                                     const std::vector<std::string>& absent) {
-  std::vector<PeerShelf> before = peers;
-  std::vector<PinCopy> steps;
-  const auto undo = [&](PeerShelf& peer) { return undo_absence(peer, peers, steps); };
-  if (absent.empty() && std::ranges::all_of(before, undo) && !steps.empty() &&
-      PinPlanner(std::move(before), redundancy, absent).plan().empty())
-    return steps;
-  return PinPlanner(std::move(peers), redundancy, absent).plan();
-}
-
-std::vector<std::string> keepers_of(const PinId& id, const std::vector<PeerShelf>& peers) {
-  std::vector<std::string> keepers;
-  for (const PeerShelf& peer : peers) {
-    if (peer.staying && peer.shelf.covers(id)) keepers.push_back(peer.peer);
+PinPlan plan_pins(std::vector<PeerShelf> peers, const PinTerms& terms) {
+  std::ranges::sort(peers, {}, &PeerShelf::peer);
+  const std::vector<RankedPin> ranked = rank_pins(peers, terms);
+  if (terms.cautious) return plan_cautiously(peers, terms, ranked);
+  if (std::optional<PinPlan> plan = plan_whole(peers, terms, ranked)) return *std::move(plan);
+  PinPlan best;
+  for (std::size_t fitting = 0, too_many = ranked.size(); too_many - fitting > 1;) {
+    const std::size_t count = (fitting + too_many) / 2;
+    std::optional<PinPlan> plan = plan_whole(peers, terms, std::span(ranked).first(count));
+    (plan ? fitting : too_many) = count;
+    if (plan) best = *std::move(plan);
   }
-  return keepers;
+  return best;
+}
+
+std::vector<std::string> holders_of(const PinId& id, const std::vector<PeerShelf>& peers) {
+  std::vector<std::string> holders;
+  for (const PeerShelf& peer : peers) {
+    if (peer.staying && peer.can_give(id)) holders.push_back(peer.peer);
+  }
+  return holders;
 }
 
 }  // namespace holdup::api

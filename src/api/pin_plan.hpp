@@ -1,18 +1,15 @@
-// Which pins must be copied between peers. No I/O. Peers that see the same shelves make the same plan.
+// Which peers are to keep which pins. No I/O. Peers that see the same shelves make the same plan.
 //
-// Pins rank by their bytes and those of their job's later ones. A copy takes its room from these, in this order:
+// A pin is kept on enough peers that stay, or on none. Pins rank by their bytes and those of their job's later ones,
+// with the newest of all first, and the cluster keeps as many from the top as its quotas hold. Copies stay where they
+// are, as far as they can. The exception is a pin that too few quotas could hold even alone, which gets what there is.
 //
-//  1. Free room, and copies of pins that have enough others.
-//  2. While all peers are there, pins that rank after it. The quotas cannot hold those, so they may go for good.
-//  3. While a peer is absent, whose copies may yet come back, only *spare* copies of such pins: those without which the
-//     pin still survives whatever else the cluster is to survive. They get their room back when all peers are there. To
-//     keep a reboot cheap, only the latest pins borrow room, and those that are only on a draining peer.
-//
-// Quotas of a few pins may have no spare copy. The newest pin and a draining peer's then go on as in 2.
-//
-// Shelves that are packed in another way may hold fewer pins. So if an absence has changed nothing else, all that was
-// done during it is undone.
+// That needs every shelf. Without one the plan is *cautious*, as the absent copies may come back. Every pin then keeps
+// a copy, only the newest pin and a draining peer's last copies take the room of others' spare ones, and the rest are
+// copied into free room.
 #pragma once
+
+#include <set>
 
 #include "api/pin_shelf.hpp"
 #include "cluster/redundancy.hpp"
@@ -21,20 +18,31 @@ namespace holdup::api {
 
 struct PinCopy {
   Pin pin;
-  std::string source, target;    // with no source nothing is copied, and only `displaces` counts
-  std::vector<PinId> displaces;  // the target's copies that make way, of pins that other peers have
-  bool borrows = false;          // they are to get their room back
-  bool evicts = false;           // the target's quota pushes out pins instead
-
-  // Whether the target, with that shelf, would keep the copy at no greater cost than was planned.
-  bool suits(PinShelf shelf) const;
+  std::string target;
 };
 
-// The copies that would put every pin on enough peers that stay, as far as those peers' quotas would keep it.
-std::vector<PinCopy> plan_pin_copies(std::vector<PeerShelf> peers, const cluster::Redundancy& redundancy = {},
-                                     const std::vector<std::string>& absent = {});
+struct PinPlan {
+  std::map<PinId, std::vector<std::string>> keepers;  // of each pin that is kept
+  std::vector<PinCopy> copies;                        // that they lack, by rank
+  std::size_t short_of_room = 0;                      // pins that have too few keepers, and are not given up for that
 
-// The peers that stay, and have all of that pin's windows.
-std::vector<std::string> keepers_of(const PinId& id, const std::vector<PeerShelf>& peers);
+  bool gives(const PinId& id, const std::string& peer) const {
+    return keepers.contains(id) && std::ranges::count(keepers.at(id), peer) > 0;
+  }
+  // Whether just the pin's keepers have it on their shelves, of the peers that stay. A copy that is leaving may then
+  // go.
+  bool is_in_place(const PinId& id, const std::vector<PeerShelf>& peers) const;
+};
+
+struct PinTerms {
+  cluster::Redundancy redundancy;
+  bool cautious = false;
+  std::set<PinId> being_written;  // by their other keepers, so they need no copies
+};
+
+PinPlan plan_pins(std::vector<PeerShelf> peers, const PinTerms& terms = {});
+
+// The peers that stay and have the pin's file, whether or not it is leaving.
+std::vector<std::string> holders_of(const PinId& id, const std::vector<PeerShelf>& peers);
 
 }  // namespace holdup::api

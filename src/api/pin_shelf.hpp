@@ -60,11 +60,11 @@ struct PeerShelf {
   std::string peer;
   PinShelf shelf;
   bool staying = true;  // not draining
-  PinSizes leaving;     // they have made way for others, and count as no copy, but can still be copied from
-  PinSizes lent;        // they have lent their room to an absent peer's pins, and are to have it back
+  PinSizes leaving;     // they have made way for others, and are no longer offered to users, but are still there
   PinSizes gone;        // the latest that it has deleted, with no bytes
+  PinSizes unreadable;  // those that it has lately set aside
   bool disk_full = false;
-  PinSizes borrowed;  // the pins on its shelf that it took while a peer was absent
+  bool inherited = false;  // see PinStore
 
   bool can_give(const PinId& id) const { return shelf.pins().contains(id) || leaving.contains(id); }
 };

@@ -13,16 +13,17 @@ namespace holdup::api {
 namespace {
 
 constexpr const char* kUnfinished = "unfinished";
+constexpr const char* kAdoptedMark = "adopted";
 constexpr const char* kAsideSuffix = ".aside";
 // Syncing as it goes keeps a pile of dirty pages from getting in the way of the syncs that acknowledge events.
 constexpr std::size_t kSyncEveryBytes = 4 * kMiB;
 constexpr std::size_t kMostGoneRemembered = 4096;
 constexpr std::uint64_t kSpareDiskBytes = 64 * kMiB;
+// A last copy that has not been readable for this long is taken to be lost, so that Healthy can come.
+constexpr std::chrono::seconds kLostAfter{60};
 
 std::string aside_name(const PinId& id) { return id.file_name() + kAsideSuffix; }
 std::string gone_name(const PinId& id) { return id.file_name() + ".gone"; }
-std::string borrowed_name(const PinId& id) { return id.file_name() + ".borrowed"; }
-std::string lent_name(const Pin& pin) { return pin.id.file_name() + ".lent-" + std::to_string(pin.bytes); }
 
 // It may just have been copied from a backup. One bad file must not keep the peer from starting.
 std::uint64_t synced_size(store::File& file) {
@@ -47,11 +48,11 @@ std::optional<Blob> PinReader::next() {
 PinStore::PinStore(const std::filesystem::path& directory, std::uint64_t budget_bytes)
     : disk_(store::open_disk(directory)), budget_bytes_(budget_bytes), shelf_(budget_bytes) {
   for (const std::string& name : disk_->list()) {
-    if (name == kUnfinished) disk_->remove(name);
+    const bool is_old_mark = name.ends_with(".borrowed") || name.find(".lent-") != std::string::npos;
+    if (name == kUnfinished || is_old_mark) disk_->remove(name);
     if (const auto id = PinId::parse(name)) shelf_.put({*id, synced_size(*disk_->open(name))});
     const auto id = PinId::parse(name.substr(0, name.rfind('.')));
     if (id && name == gone_name(*id)) gone_[*id] = 0;
-    if (id) read_mark(*id, name);
     if (!id || name != aside_name(*id)) continue;
     if (shelf_.pins().contains(*id)) {  // the list is in order, and that copy was made to replace this
       disk_->remove(name);
@@ -60,36 +61,17 @@ PinStore::PinStore(const std::filesystem::path& directory, std::uint64_t budget_
     }
   }
   make_room(std::nullopt);
+  inherited_ = std::ranges::count(disk_->list(), kAdoptedMark) == 0;
+  if (shelf_.pins().empty()) adopt();
 }
 
-// The list is in order, so a pin is on the shelf before its marks are read.
-void PinStore::read_mark(const PinId& id, const std::string& name) {
-  const Pin lent{id, std::strtoull(name.c_str() + name.rfind('-') + 1, nullptr, 10)};
-  if (name != lent_name(lent) && name != borrowed_name(id)) return;
-  marks_.insert(name);
-  const auto held = shelf_.pins().find(id);
-  if (name == lent_name(lent) && held == shelf_.pins().end()) lent_[id] = lent.bytes;
-  if (name == borrowed_name(id) && held != shelf_.pins().end()) borrowed_.insert(*held);
-}
-
-void PinStore::write_marks() try {
-  std::set<std::string> wanted;
-  {
-    const std::scoped_lock lock(mutex_);
-    for (const auto& [id, bytes] : lent_) wanted.insert(lent_name({id, bytes}));
-    for (const auto& [id, bytes] : borrowed_) wanted.insert(borrowed_name(id));
-  }
-  for (const std::string& name : std::set(marks_)) {
-    if (wanted.erase(name) != 0) continue;
-    disk_->remove(name);
-    marks_.erase(name);
-  }
-  for (const std::string& name : wanted) {
-    disk_->open(name);
-    marks_.insert(name);
-  }
+void PinStore::adopt() try {
+  if (!inherited_) return;
+  disk_->open(kAdoptedMark)->sync();
+  const std::scoped_lock lock(mutex_);
+  inherited_ = false;
 } catch (const Error& error) {
-  spdlog::warn("cannot record which pins have lent their room: {}", error.what());
+  spdlog::warn("{}", error.what());
 }
 
 void PinStore::add(PinId id, const std::function<void(const traces::ByteSink&)>& write) {
@@ -118,13 +100,13 @@ void PinStore::add(PinId id, const std::function<void(const traces::ByteSink&)>&
     disk_->remove(kUnfinished);
     throw;
   }
+  const std::scoped_lock names_lock(names_mutex_);
   std::unique_lock lock(mutex_);
   shelf_.put(pin);
   leaving_.erase(id);
-  lent_.erase(id);
-  if (aside_.erase(id) + leaving_aside_.erase(id) != 0) disk_->remove(aside_name(id));
+  const bool replaces = aside_.erase(id) + leaving_aside_.erase(id) != 0;
   lock.unlock();
-  write_marks();
+  if (replaces) disk_->remove(aside_name(id));
 }
 
 void PinStore::make_room(const std::optional<Pin>& added) {
@@ -137,33 +119,13 @@ void PinStore::make_room(const std::optional<Pin>& added) {
   }
 }
 
-void PinStore::let_go(std::span<const PinId> ids, bool lent) {
+void PinStore::keep_only(const std::function<bool(const PinId&)>& wanted) {
   const std::scoped_lock lock(mutex_);
-  for (const PinId& id : ids) {
-    take_off_shelf(id);
-    if (lent && leaving_.contains(id) && !borrowed_.contains(id)) lent_[id] = leaving_.at(id);
+  for (const auto& [id, bytes] : PinSizes(shelf_.pins())) take_off_shelf(id);
+  for (const auto& [id, bytes] : leaving_) {
+    if (wanted(id)) shelf_.put({id, bytes});
   }
-}
-
-void PinStore::keep(std::span<const PinId> ids) {
-  const std::scoped_lock lock(mutex_);
-  for (const PinId& id : ids) {
-    if (const auto pin = leaving_.extract(id)) shelf_.put({id, pin.mapped()});
-    lent_.erase(id);
-  }
-}
-
-void PinStore::borrow(const Pin& pin) {
-  const std::scoped_lock lock(mutex_);
-  if (!lent_.contains(pin.id)) borrowed_[pin.id] = pin.bytes;
-}
-
-void PinStore::forget_lent() {
-  std::unique_lock lock(mutex_);
-  lent_.clear();
-  borrowed_.clear();
-  lock.unlock();
-  write_marks();
+  std::erase_if(leaving_, [&](const auto& pin) { return shelf_.pins().contains(pin.first); });
 }
 
 void PinStore::take_off_shelf(const PinId& id) {
@@ -172,6 +134,7 @@ void PinStore::take_off_shelf(const PinId& id) {
 }
 
 void PinStore::erase(PinId id) {
+  const std::scoped_lock names_lock(names_mutex_);
   std::unique_lock lock(mutex_);
   const bool sound = leaving_.erase(id) != 0, aside = leaving_aside_.erase(id) != 0;
   HOLDUP_ASSERT(!(sound || aside) || !shelf_.pins().contains(id));
@@ -181,9 +144,7 @@ void PinStore::erase(PinId id) {
     forgotten =
         gone_.extract(std::ranges::min_element(gone_, {}, [](const auto& pin) { return pin.first.from; })).key();
   gone_[id] = 0;
-  borrowed_.erase(id);
   lock.unlock();
-  write_marks();
   disk_->remove(sound ? id.file_name() : aside_name(id));
   if (forgotten) disk_->remove(gone_name(*forgotten));
   disk_->open(gone_name(id));
@@ -200,25 +161,30 @@ std::vector<PinStore::Bundle> PinStore::list(const std::string& job) const {
 }
 
 std::shared_ptr<store::File> PinStore::open(PinId id) const {
-  const std::scoped_lock lock(mutex_);
-  return shelf_.pins().contains(id) || leaving_.contains(id) ? disk_->open(id.file_name()) : nullptr;
+  const std::scoped_lock names_lock(names_mutex_);
+  if (const std::scoped_lock lock(mutex_); !shelf_.pins().contains(id) && !leaving_.contains(id)) return nullptr;
+  return disk_->open(id.file_name());
 }
 
 void PinStore::set_aside(PinId id) {
-  const std::scoped_lock lock(mutex_);
-  if (!shelf_.pins().contains(id)) return;
+  const std::scoped_lock names_lock(names_mutex_);
+  std::unique_lock lock(mutex_);
+  take_off_shelf(id);
+  if (!leaving_.contains(id)) return;
   spdlog::warn("the pin {} is damaged on this disk, or cannot be read", id.file_name());
-  aside_[id] = shelf_.pins().at(id);
-  shelf_.remove(id);
+  aside_.insert(leaving_.extract(id));
   ++damaged_;
+  set_aside_at_ = std::chrono::steady_clock::now();
+  lock.unlock();
   disk_->rename(id.file_name(), aside_name(id));
 }
 
 bool PinStore::take_back(PinId id) try {
   for (PinReader reader(disk_->open(aside_name(id))); reader.next();) {
   }
-  const std::scoped_lock lock(mutex_);
+  const std::scoped_lock names_lock(names_mutex_);
   disk_->rename(aside_name(id), id.file_name());
+  const std::scoped_lock lock(mutex_);
   shelf_.put({id, aside_.extract(id).mapped()});
   spdlog::info("the pin {} is sound after all", id.file_name());
   return true;
@@ -245,9 +211,12 @@ PinShelf PinStore::shelf() const {
 
 PeerShelf PinStore::stock() const {
   const std::scoped_lock lock(mutex_);
-  PeerShelf stock{.shelf = shelf_, .leaving = leaving_, .lent = lent_, .gone = gone_, .borrowed = borrowed_};
-  std::erase_if(stock.borrowed, [&](const auto& pin) { return !shelf_.pins().contains(pin.first); });
-  return stock;
+  const bool is_recent = damaged_ > 0 && std::chrono::steady_clock::now() < set_aside_at_ + kLostAfter;
+  return {.shelf = shelf_,
+          .leaving = leaving_,
+          .gone = gone_,
+          .unreadable = is_recent ? aside_ : PinSizes(),
+          .inherited = inherited_};
 }
 
 std::vector<PinId> PinStore::leaving() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <mutex>
 #include <set>
@@ -25,11 +26,14 @@ class PinReader {
 
 // The pinned bundles on one peer's disk, under a quota. Each is synced before its file gets its name.
 //
-// The quota deletes nothing. A pin that has to make way is `leaving`: it no longer counts, but its file stays and can
-// be copied, until the peer has had it retired and calls `erase`. Its name is remembered for a while, so that no peer
-// pins it again.
+// The quota deletes nothing. A pin that has to make way is `leaving`: it takes none of the quota, but its file stays
+// and can be copied, until the peer has had it retired and calls `erase`. Its name is remembered for a while, so that
+// no peer pins it again.
 //
-// Thread-safe, but one thread at a time may `add`, `let_go`, `keep`, `forget_lent`, `erase` and `reexamine`.
+// Earlier releases kept pins that had too few copies. A store with their pins is `inherited`, until `adopt`.
+//
+// Thread-safe, but one thread at a time may `add`, `keep_only`, `adopt`, `erase` and `reexamine`. What only lists pins
+// never waits for the disk.
 class PinStore {
  public:
   struct Usage {
@@ -47,13 +51,9 @@ class PinStore {
   // Keeps what `write` gives its sink, and then the shelf's surplus is leaving. Unless the disk is nearly full, a
   // bundle that fails displaces nothing. Throws Error, and keeps nothing, if it does not fit.
   void add(PinId id, const std::function<void(const traces::ByteSink&)>& write);
-  // Those pins are then leaving, whatever the quota says, and `keep` undoes that. If `lent`, they are listed as such
-  // until they are added again, or `forget_lent` is called.
-  void let_go(std::span<const PinId> ids, bool lent);
-  void keep(std::span<const PinId> ids);
-  // Lists a pin that is about to be added as borrowed, unless it was lent, until it leaves or `forget_lent` is called.
-  void borrow(const Pin& pin);
-  void forget_lent();
+  // Of the pins that can be read, those that are `wanted` are then on the shelf, and the others are leaving.
+  void keep_only(const std::function<bool(const PinId&)>& wanted);
+  void adopt();
   std::vector<Bundle> list(const std::string& job) const;  // oldest first
   // Null if there is no such bundle. The file stays readable if it is erased.
   std::shared_ptr<store::File> open(PinId id) const;
@@ -71,20 +71,18 @@ class PinStore {
   Usage usage() const;
 
  private:
-  // What is lent or borrowed outlasts a restart, as an empty file for each.
-  void read_mark(const PinId& id, const std::string& name);
-  void write_marks();
   void make_room(const std::optional<Pin>& added);
   void take_off_shelf(const PinId& id);  // under the mutex
   bool take_back(PinId id);
 
   const std::unique_ptr<store::Disk> disk_;
   const std::uint64_t budget_bytes_;
-  mutable std::mutex mutex_;
+  mutable std::mutex names_mutex_, mutex_;  // only the first is held across the disk, and it is taken first
   PinShelf shelf_;
-  PinSizes aside_, leaving_, lent_, borrowed_, gone_;
+  PinSizes aside_, leaving_, gone_;
   std::set<PinId> leaving_aside_;
-  std::set<std::string> marks_;  // on the disk; not under the mutex
+  std::chrono::steady_clock::time_point set_aside_at_;  // when a pin last was
+  bool inherited_ = false;
   std::uint64_t damaged_ = 0;
 };
 

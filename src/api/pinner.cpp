@@ -7,7 +7,6 @@
 #include <nlohmann/json.hpp>
 
 #include "api/bundles.hpp"
-#include "api/remote_pins.hpp"
 #include "api/words.hpp"
 #include "base/hash.hpp"
 #include "peer/hazards.hpp"
@@ -16,26 +15,19 @@ namespace holdup::api {
 namespace {
 
 using namespace std::chrono_literals;
-using Clock = std::chrono::steady_clock;
 
 constexpr int kMaxTries = 4;
 constexpr auto kPinPeriod = 500ms;
 // A restart is usually over by then, with its disk intact.
 constexpr auto kCopyAfterLoss = 10s;
-constexpr Nanos kKeepersTake = 8 * kSecond;  // as a rule, from a pin's last window
 constexpr auto kListPeriod = 60s;
-// While an onset that others were to pin is on no shelf.
+// While an onset that others were to pin is on no shelf, or another peer awaits this one.
 constexpr auto kAwaitedListPeriod = 5s;
 // The next two peers step in after the first of these. One that is older than the second has had its chances.
 constexpr auto kStepInAfter = 40s;
 constexpr WindowId kAwaitedWindows = 300;
 constexpr auto kOutlastOutage = 1h;
 constexpr int kReexaminingPart = 100;  // of the time, at most
-// A pin whose last copy has not been readable for this long is taken to be lost, so that Healthy can come.
-constexpr auto kLostAfter = 60s;
-// A pin that is leaving is past the quota, so it waits no longer than this for another peer to copy it.
-constexpr auto kLeaveWithin = 60s;
-constexpr auto kCopyTurn = 2s;         // after which new onsets come first again
 constexpr std::size_t kLongQueue = 8;  // of onsets
 constexpr auto kLeasePeriod = 2s;
 constexpr Nanos kLongestQueueing = 600 * kSecond;
@@ -50,38 +42,7 @@ bool disturbed(const peer::Status& status) {
   return !status.ready || !std::ranges::all_of(status.peers, &peer::PeerState::live);
 }
 
-// A peer whose disk has failed still lists its pins, from memory.
-bool has_shelf(const peer::PeerState& peer) { return peer.live && !peer.disk_failed; }
-
 bool may_keep(const peer::PeerState& peer) { return peer.live && peer.ready && !peer.draining; }
-
-std::size_t count_lacking_copies(const std::vector<PeerShelf>& peers, const cluster::Redundancy& redundancy) {
-  PinSizes all;
-  for (const PeerShelf& peer : peers) all.insert(peer.shelf.pins().begin(), peer.shelf.pins().end());
-  return std::ranges::count_if(all, [&](const auto& pin) { return !redundancy.enough(keepers_of(pin.first, peers)); });
-}
-
-// The peers that have that pin, or a narrower one within it.
-std::vector<std::string> keepers_of_part(const PinId& id, const std::vector<PeerShelf>& peers) {
-  std::vector<std::string> keepers;
-  for (const PeerShelf& peer : peers) {
-    const auto is_part = [&](const auto& held) { return id.windows().covers(held.first.windows()); };
-    const PinSizes& pins = peer.shelf.pins();
-    if (std::any_of(pins.lower_bound({id.job_hash, id.from}), pins.lower_bound({id.job_hash, id.to + 1}), is_part))
-      keepers.push_back(peer.peer);
-  }
-  return keepers;
-}
-
-// What a drain can try to save from a disk that has failed. Nothing else is read from it, as a read may hang.
-PinShelf last_copies(const PinShelf& failed, const std::vector<PeerShelf>& peers) {
-  PinShelf last(0);
-  for (const auto& pin : failed.pins()) {
-    if (std::ranges::none_of(peers, [&](const PeerShelf& each) { return each.shelf.covers(pin.first); }))
-      last.put({pin.first, pin.second});
-  }
-  return last;
-}
 
 }  // namespace
 
@@ -113,9 +74,11 @@ void Pinner::run(const std::stop_token& stop) {
   std::uint64_t lineup = 0;
   PinStore::Usage usage;
   Clock::time_point listed_at, reexamine_at;
-  Clock::time_point list_at = Clock::now(), all_there_at = Clock::now();
+  Clock::time_point all_there_at = Clock::now(), unlisted_since = Clock::time_point::max();
+  may_lack_copies_ = true;
   while (!stop.stop_requested()) {
     peer::Status status = backend_.status();
+    if (started_in_ == 0) started_in_ = window_at(status.time);
     std::erase_if(progress, [&](const auto& each) {
       return !status.serves(each.first) || !backend_.reports().range(each.first);
     });
@@ -126,37 +89,28 @@ void Pinner::run(const std::stop_token& stop) {
     }
 
     const PinStore::Usage before = std::exchange(usage, store_.usage());
-    bool changed = usage.damaged != before.damaged;
-    if (usage.damaged != before.damaged) set_aside_at_ = Clock::now();
+    may_lack_copies_ |= usage.damaged != before.damaged;
     if (const Clock::time_point began = Clock::now(); began >= reexamine_at) {
-      changed |= store_.reexamine();
+      may_lack_copies_ |= store_.reexamine();
       reexamine_at = Clock::now() + std::max<Clock::duration>(1s, (Clock::now() - began) * kReexaminingPart);
     }
 
     status = backend_.status();
     const bool all_there = std::ranges::all_of(status.peers, has_shelf);
     if (all_there) all_there_at = Clock::now();
-    if (std::exchange(lineup, status.lineup) != status.lineup) list_at = Clock::now();
-    const bool trouble_elsewhere = std::ranges::any_of(status.peers, [&](const peer::PeerState& peer) {
-      return peer.address != status.self && !peer.pin_trouble.empty();
-    });
-    if (std::exchange(may_lack_copies_, false) || changed || !store_.leaving().empty() ||
-        ((trouble_elsewhere || !awaited_.empty()) && Clock::now() >= listed_at + kAwaitedListPeriod))
-      list_at = std::min(list_at, Clock::now());
-    if (Clock::now() >= list_at) {
+    const bool is_awaited = !awaited_.empty() || std::ranges::any_of(status.peers, &peer::PeerState::awaits_pins);
+    may_lack_copies_ |= std::exchange(lineup, status.lineup) != status.lineup;
+    if (std::exchange(may_lack_copies_, false) ||
+        Clock::now() >= listed_at + (is_awaited ? kAwaitedListPeriod : kListPeriod)) {
       listed_at = Clock::now();
       const Copying after_loss = Clock::now() >= all_there_at + kCopyAfterLoss ? Copying::all : Copying::nothing;
-      const bool doubled = copy_missing(status, all_there ? Copying::all_but_the_latest : after_loss, stop);
-      if (doubled) {
-        backend_.note_pins_doubled(lineup);
-        backend_.note_pin_trouble("");
-        list_at = Clock::now() + kListPeriod;
-      } else if (changed || !store_.leaving().empty() || lacks_copies_for_certain_ ||
-                 Clock::now() > list_at + kCopyAfterLoss) {  // before that, a keeper may just be writing its copy
-        backend_.note_pins_doubled(0);
-        backend_.note_pin_trouble(copy_failure_.empty() ? "knows of pins that lack a second copy"
-                                                        : "cannot copy pins: " + copy_failure_);
-      }
+      const Tended found = tend(status, all_there ? Copying::all_but_the_latest : after_loss, stop);
+      if (stop.stop_requested()) return;
+      // A busy peer may miss one listing.
+      unlisted_since = found.listed ? Clock::time_point::max() : std::min(unlisted_since, listed_at);
+      if (found.listed || Clock::now() - unlisted_since > kCopyAfterLoss)
+        backend_.note_pins({found.copied ? lineup : 0, found.trouble, found.awaits_others});
+      may_lack_copies_ = !found.settled;
       for (Awaited& onset : std::exchange(awaited_, {})) {
         if (!settle(onset, status, stop)) awaited_.push_back(std::move(onset));
       }
@@ -213,7 +167,8 @@ void Pinner::visit(const store::ReportStore::Range& job, Progress& progress, pee
       }
     }
   } catch (const std::exception& error) {
-    copy_missing(status, Copying::all, stop);
+    tend(status, Copying::all, stop);
+    may_lack_copies_ = true;
     if (++progress.tries < kMaxTries || holds(job.job, {onset, onset}) || stop.stop_requested()) return;
     if (disturbed(backend_.status())) {
       awaited_.push_back({job.job, onset, planned, Clock::now()});
@@ -284,13 +239,6 @@ void Pinner::write_pin(const std::string& job, WindowId onset, Plan planned, con
   may_lack_copies_ = true;
 }
 
-bool Pinner::keepers_write_alike() const {
-  std::set<std::uint64_t> quotas;
-  for (const PeerShelf& each : shelves_) quotas.insert(each.shelf.budget_bytes());
-  quotas.erase(0);
-  return quotas.size() <= 1;
-}
-
 bool Pinner::settle(Awaited& awaited, const peer::Status& status, const std::stop_token& stop) try {
   const PinId onset = PinId::of(awaited.job, {awaited.onset, awaited.onset});
   if (std::ranges::any_of(shelves_, [&](const PeerShelf& each) { return each.shelf.covers(onset); })) return true;
@@ -340,153 +288,6 @@ std::optional<Incident> Pinner::next_incident(const store::ReportStore::Range& j
 
 bool Pinner::holds(const std::string& job, Windows windows) const {
   return store_.shelf().covers(PinId::of(job, windows));
-}
-
-std::string Pinner::list_shelves(const peer::Status& status, const std::stop_token& stop) {
-  std::string failure;
-  shelves_ = {store_.stock()};
-  shelves_.front().peer = status.self;
-  for (const peer::PeerState& peer : status.peers) {
-    if (peer.address == status.self) {
-      if (peer.disk_failed) shelves_.front() = {status.self, PinShelf(0)};
-      shelves_.front().staying = !peer.draining;
-      shelves_.front().disk_full = peer.disk_full;
-    } else if (has_shelf(peer) && !stop.stop_requested()) {
-      try {
-        PeerShelf& listed = shelves_.emplace_back(list_shelf({peer.address, credentials_}));
-        listed.peer = peer.address;
-        listed.staying = !peer.draining;
-        listed.disk_full = peer.disk_full;
-      } catch (const std::exception& error) {
-        failure = fmt::format("{}, the HTTP port of {}: {}", peer_url(peer.address, credentials_.has_value()),
-                              peer.address, error.what());
-      }
-    }
-  }
-  for (const peer::PeerState& peer : status.peers) {
-    if (peer.live && peer.disk_failed && peer.draining && !stop.stop_requested()) list_last_copies(peer.address);
-  }
-  shelves_at_ = Clock::now();
-  return failure;
-}
-
-// If it does not answer, it is absent, and must not hold up the other copies. Its own list keeps it from being drained.
-void Pinner::list_last_copies(const std::string& failed) try {
-  if (failed == shelves_.front().peer) {
-    shelves_.front().shelf = last_copies(store_.shelf(), shelves_);
-  } else if (PinShelf last = last_copies(list_shelf({failed, credentials_}).shelf, shelves_); !last.pins().empty()) {
-    shelves_.push_back({.peer = failed, .shelf = std::move(last), .staying = false});
-  }
-} catch (const std::exception& error) {
-  spdlog::debug("cannot list the pins of {}: {}", failed, error.what());
-}
-
-bool Pinner::copy_missing(const peer::Status& status, Copying copying, const std::stop_token& stop) {
-  std::string failure = list_shelves(status, stop);
-  const bool all_listed = failure.empty() && !stop.stop_requested();
-  std::vector<PinCopy> plan = all_listed ? plan_pin_copies(shelves_, status.redundancy) : std::vector<PinCopy>();
-  bool doubled = plan.empty();
-  // Until then a pin's other keeper may still be writing it.
-  const auto is_written = [&](const PinCopy& copy) {
-    return status.redundancy.enough(keepers_of_part(copy.pin.id, shelves_));
-  };
-  lacks_copies_for_certain_ = !plan.empty() && (!keepers_write_alike() || std::ranges::any_of(plan, is_written));
-  if (doubled && all_listed) past_quotas_ = count_lacking_copies(shelves_, status.redundancy);
-  // The room on a full disk may come back too.
-  const std::vector<std::string> absent = peer::addresses_of(
-      status, [](const peer::PeerState& peer) { return !has_shelf(peer) || (peer.disk_full && !peer.draining); });
-  if (absent.empty()) {
-    if (doubled && all_listed && status.current) store_.forget_lent();
-  } else {
-    plan = plan_pin_copies(shelves_, status.redundancy, absent);
-    // A drain ends with as many copies as the quotas have room for, but does not do without one for a full disk.
-    const auto is_full = [](const PeerShelf& each) { return each.staying && each.disk_full; };
-    doubled |= plan.empty() && !shelves_.front().staying && std::ranges::none_of(shelves_, is_full);
-  }
-  retire_leaving(all_listed, plan);
-  const Clock::time_point deadline = Clock::now() + kCopyTurn;
-  for (const PinCopy& copy : plan) {
-    // A third copy would evict a pin for nothing.
-    if (copying == Copying::all_but_the_latest && !copy.source.empty() &&
-        std::abs(report_age(copy.pin.id.to, status.time)) < kKeepersTake && !is_written(copy))
-      continue;
-    if (copying == Copying::nothing || copy.target != status.self || Clock::now() > deadline) continue;
-    if (!make_way(copy, stop) || copy.source.empty()) continue;
-    if (copy.borrows) store_.borrow(copy.pin);
-    if (std::string reason = make_copy(copy, stop); !reason.empty()) failure = std::move(reason);
-  }
-  for (const PinId& id : store_.aside()) {
-    const auto has_it = [&](const PeerShelf& each) { return each.shelf.covers(id); };
-    if (Clock::now() < set_aside_at_ + kLostAfter && std::ranges::none_of(shelves_, has_it))
-      failure = fmt::format("its {} is damaged or cannot be read, and no other peer has it", id.file_name());
-  }
-  if (std::exchange(copy_failure_, failure) != failure && !failure.empty())
-    spdlog::warn("cannot copy pins: {}", failure);
-  return doubled && failure.empty() && !stop.stop_requested();
-}
-
-bool Pinner::make_way(const PinCopy& copy, const std::stop_token& stop) {
-  // The plan may have counted on room that an earlier copy was to free.
-  if (!copy.suits(store_.shelf())) return false;
-  if (copy.displaces.empty()) return true;
-  store_.let_go(copy.displaces, copy.borrows);
-  std::vector<PeerShelf> expected = shelves_;
-  expected.front().shelf = store_.shelf();
-  // Of two peers that let go and then look, at least one sees that the other has.
-  list_shelves(backend_.status(), stop);
-  const bool is_safe = std::ranges::all_of(copy.displaces, [&](const PinId& id) {
-    return keepers_of(id, shelves_).size() >= keepers_of(id, expected).size() &&
-           std::ranges::any_of(shelves_, [&](const PeerShelf& each) { return each.shelf.covers(id); });
-  });
-  if (!is_safe) store_.keep(copy.displaces);
-  shelves_.front().shelf = store_.shelf();
-  return is_safe;
-}
-
-void Pinner::retire_leaving(bool all_listed, const std::vector<PinCopy>& plan) try {
-  const std::vector<PinId> leaving = store_.leaving();
-  std::erase_if(leaving_since_, [&](const auto& each) { return std::ranges::count(leaving, each.first) == 0; });
-  if (leaving.empty()) return;
-  const auto wanted = [&](const PinId& id) {
-    return !all_listed || std::ranges::count(plan, id, [](const PinCopy& copy) { return copy.pin.id; }) > 0;
-  };
-  std::vector<PinId> due;
-  std::vector<std::string> names;
-  for (const PinId& id : leaving) {
-    const Clock::time_point since = leaving_since_.try_emplace(id, Clock::now()).first->second;
-    if (wanted(id) && Clock::now() < since + kLeaveWithin) continue;
-    due.push_back(id);
-    names.push_back(id.file_name());
-  }
-  if (due.empty() || !backend_.retire_pins(names)) return;
-  for (const PinId& id : due) store_.erase(id);
-} catch (const Error& error) {
-  spdlog::warn("cannot delete old pins: {}", error.what());
-}
-
-std::string Pinner::make_copy(const PinCopy& copy, const std::stop_token& stop) {
-  std::vector<std::string> sources{copy.source};
-  for (const PeerShelf& each : shelves_) {
-    if (each.peer != copy.source && each.can_give(copy.pin.id)) sources.push_back(each.peer);
-  }
-  std::string failure;
-  for (const std::string& source : sources) {
-    const auto read = [&](const traces::ByteSink& sink) {
-      traces::BundleScanner scanner;
-      read_pin({source, credentials_}, copy.pin.id, [&](std::string_view part) {
-        if (!scanner.scan(part)) throw Error("it is damaged");
-        sink(part);
-      });
-      if (!scanner.ended()) throw Error("it is cut short");
-    };
-    try {
-      spdlog::info("copied from {} a pin {}", source, pin(copy.pin.id, read, stop));
-      return "";
-    } catch (const std::exception& error) {
-      failure = fmt::format("{} from {}: {}", copy.pin.id.file_name(), source, error.what());
-    }
-  }
-  return failure;
 }
 
 std::string Pinner::pin(PinId id, const std::function<void(const traces::ByteSink&)>& write,

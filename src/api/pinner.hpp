@@ -19,9 +19,10 @@ namespace holdup::api {
 //
 // Peers do not confer. Each sees the same incidents, and pins those for which it is one of the few peers that rank
 // highest by a hash of the peer, the job and the onset, of those with a quota and the job's reports. If no pin turns
-// up, the next few step in. Each also lists the others' pins now and then, and whenever the peers change, and takes its
-// share of the copies that are missing (plan_pin_copies). A pin that has to make way is deleted only once the others
-// have copied it, or would not keep it, and the ledger has retired it.
+// up, the next few step in. Each also lists the others' pins now and then, and whenever the peers change, and does its
+// part of the plan that they all make (pin_plan.hpp). It first stops offering a copy that the plan does not give it,
+// and deletes that once a later listing shows the others to have done their part, and the ledger has retired it. So a
+// pin that any peer offers is on enough disks throughout.
 //
 // A needless copy would evict a pin for good. So a peer that comes late to an onset, as after a restart, first looks at
 // the others' shelves.
@@ -31,16 +32,24 @@ class Pinner {
 
   // Onsets that this peer should have pinned and could not. Thread-safe.
   std::uint64_t failures() const { return failures_; }
-  // The cluster's pins for whose other copies the quotas have no room, as last listed. Thread-safe.
-  std::uint64_t past_quotas() const { return past_quotas_; }
 
  private:
+  using Clock = std::chrono::steady_clock;
+  static constexpr Nanos kKeepersTake = 8 * kSecond;  // as a rule, from a pin's last window
+
   struct Plan {
     Windows windows;
     Keep keep;
     bool revisited = false;  // an earlier boot may have dealt with the onset
   };
   enum class Copying { nothing, all_but_the_latest, all };
+  struct Tended {
+    bool listed = false;
+    bool settled = false;  // no peer has anything left to do, and no pin is being written
+    bool awaits_others = false;
+    bool copied = false;  // every pin has the copies that the quotas have room for
+    std::string trouble;  // as in Backend
+  };
   enum class Need { none, unknown, pin };
   struct Progress {
     WindowId next = 0;              // onsets before this have been dealt with
@@ -53,7 +62,7 @@ class Pinner {
     std::string job;
     WindowId onset = 0;
     Plan plan;
-    std::chrono::steady_clock::time_point since;
+    Clock::time_point since;
     int tries = 0;
   };
 
@@ -68,8 +77,6 @@ class Pinner {
   peer::Status with_quotas(peer::Status status) const;
   Windows of_one_engine(const std::string& job, Windows windows, WindowId onset);
   void write_pin(const std::string& job, WindowId onset, Plan planned, const std::stop_token& stop);
-  // Whether the quotas, as last listed, give all keepers' pins of an onset the same width.
-  bool keepers_write_alike() const;
   // Pins it, if that has fallen to this peer. Returns whether there is nothing more to do about it.
   bool settle(Awaited& awaited, const peer::Status& status, const std::stop_token& stop);
   void give_up(const std::string& job, WindowId onset, const std::exception& error);
@@ -77,33 +84,36 @@ class Pinner {
   bool holds(const std::string& job, Windows windows) const;
   // Whether the onset still lacks a pin, by the shelves as last listed.
   Need need_of(const std::string& job, WindowId onset, const Plan& planned, const peer::Status& status) const;
-  // Returns why some live peer's could not be listed.
-  std::string list_shelves(const peer::Status& status, const std::stop_token& stop);
-  void list_last_copies(const std::string& failed);
-  // Makes some of this peer's share of the missing copies. Returns whether none was missing anywhere.
-  bool copy_missing(const peer::Status& status, Copying copying, const std::stop_token& stop);
-  // Deletes the pins that are leaving, but for those that another peer may still be about to copy.
-  void retire_leaving(bool all_listed, const std::vector<PinCopy>& plan);
-  // Lets go of the copies that it displaces, unless another peer has just let go of its own. Returns whether it has.
-  bool make_way(const PinCopy& copy, const std::stop_token& stop);
-  // From any peer whose copy is sound. Returns why it could not.
-  std::string make_copy(const PinCopy& copy, const std::stop_token& stop);
   // Returns what was kept, and how long that took, in words.
   std::string pin(PinId id, const std::function<void(const traces::ByteSink&)>& write, const std::stop_token& stop);
-  void sleep_until(std::chrono::steady_clock::time_point time, const std::stop_token& stop);
+  void sleep_until(Clock::time_point time, const std::stop_token& stop);
+  // A peer whose disk has failed still lists its pins, from memory.
+  static bool has_shelf(const peer::PeerState& peer) { return peer.live && !peer.disk_failed; }
+
+  // In pinner_copying.cpp.
+  // Returns why some live peer's could not be listed.
+  std::string list_shelves(const peer::Status& status, const std::stop_token& stop);
+  // Lists the shelves, and does some of this peer's part of the plan. Returns what it found before that.
+  Tended tend(const peer::Status& status, Copying copying, const std::stop_token& stop);
+  Tended review(const PinPlan& plan, const PinTerms& terms, std::string failure) const;
+  // Deletes the pins that are leaving, once they are in place by that plan or have waited too long.
+  void retire_leaving(const std::optional<PinPlan>& plan);
+  // From any peer whose copy is sound. Returns why it could not.
+  std::string make_copy(const PinCopy& copy, const std::stop_token& stop);
+  // The new pins that their other keepers are still to write, by the shelves as last listed.
+  std::set<PinId> being_written(const peer::Status& status) const;
 
   Backend& backend_;
   Index& index_;
   PinStore& store_;
   const std::optional<wire::Credentials> credentials_;
-  std::atomic<std::uint64_t> failures_ = 0, past_quotas_ = 0;
-  std::vector<PeerShelf> shelves_;  // as last listed
-  std::map<PinId, std::chrono::steady_clock::time_point> leaving_since_;
-  std::chrono::steady_clock::time_point leased_at_, shelves_at_, started_at_ = std::chrono::steady_clock::now();
-  bool may_lack_copies_ = false;  // of a pin since the last listing, as its keepers may not write just the same
-  bool lacks_copies_for_certain_ = false;  // as last listed: no keeper is about to write them
+  std::atomic<std::uint64_t> failures_ = 0;
+  std::vector<PeerShelf> shelves_;  // as last listed, with its own first
+  std::map<PinId, Clock::time_point> leaving_since_;
+  Clock::time_point leased_at_, shelves_at_, started_at_ = Clock::now();
+  bool may_lack_copies_ = false;  // of a pin since the last listing
+  WindowId started_in_ = 0;
   std::vector<Awaited> awaited_;
-  std::chrono::steady_clock::time_point set_aside_at_;  // when a pin last was
   std::string copy_failure_;
   std::mutex mutex_;
   std::condition_variable_any stopped_;

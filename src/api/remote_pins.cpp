@@ -40,9 +40,9 @@ PeerShelf list_shelf(const Client& peer) {
   };
   PeerShelf stock{.shelf = PinShelf(answer.at("budget_bytes").get<std::uint64_t>()),
                   .leaving = listed("leaving"),
-                  .lent = listed("lent"),
                   .gone = listed("gone"),
-                  .borrowed = listed("borrowed")};
+                  .unreadable = listed("unreadable"),
+                  .inherited = answer.at("inherited")};
   for (const auto& [id, bytes] : listed("pins")) stock.shelf.put({id, bytes});
   return stock;
 }

@@ -5,7 +5,6 @@
 #include <nlohmann/json.hpp>
 
 #include "api/pin_store.hpp"
-#include "api/pinner.hpp"
 #include "api/routes.hpp"
 #include "peer/margin.hpp"
 
@@ -93,10 +92,6 @@ Response get_status(const Call& call) {
   for (const peer::JobState& job : status.jobs) jobs.push_back(job_json(call, job));
   for (const peer::Counter& counter : status.counters) counters[counter.name] = counter.value;
   const peer::Margin margin = peer::margin_of(status);
-  std::string survives = peer::describe_margin(status);
-  if (const std::uint64_t lacking = call.services.pinner.past_quotas(); lacking > 0 && margin.peers > 0)
-    survives += fmt::format(
-        " Pinned incidents that may still be lost, as --incident-bytes has no room to copy them: {}.", lacking);
   const PinStore::Usage pins = call.services.pins.usage();
   return json_response(
       {{"self", status.self},
@@ -106,7 +101,7 @@ Response get_status(const Call& call) {
        {"repairing", status.repairing},
        {"problems", problems(status)},
        {"tolerate", status.redundancy.tolerate()},
-       {"survives", {{"peers", margin.peers}, {"zone", margin.zone}, {"text", survives}}},
+       {"survives", {{"peers", margin.peers}, {"zone", margin.zone}, {"text", peer::describe_margin(status)}}},
        {"refusals", status.refusals},
        {"ledger", status.ledger_state},
        {"peers", std::move(peers)},

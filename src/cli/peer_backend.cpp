@@ -42,15 +42,18 @@ peer::Status PeerBackend::status() {
   return status;
 }
 
-void PeerBackend::note_pin_trouble(const std::string& trouble) {
+void PeerBackend::note_pins(const peer::PinState& pins) {
   const std::lock_guard lock(mutex_);
-  pin_trouble_ = trouble;
+  pins_ = pins;
 }
 
 wire::Task<> PeerBackend::refresh_status() {
   std::vector<std::string> of_jobs;  // refusals
   for (Nanos jobs_due_at = 0;;) {
-    node_.note_pins_doubled(pins_doubled_);
+    node_.note_pins([this] {
+      const std::lock_guard lock(mutex_);
+      return pins_;
+    }());
     const bool with_jobs = loop_.now() >= jobs_due_at;
     peer::Status status = node_.status(with_jobs);
     if (with_jobs) {
@@ -78,7 +81,6 @@ wire::Task<> PeerBackend::refresh_status() {
     add_refusals(status);
     {
       const std::lock_guard lock(mutex_);
-      node_.note_pin_trouble(pin_trouble_);
       if (!with_jobs) status.jobs = std::move(status_.jobs);
       status_ = std::move(status);
       refreshed_at_ = std::chrono::steady_clock::now();

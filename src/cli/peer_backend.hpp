@@ -23,8 +23,7 @@ class PeerBackend : public api::Backend {
   std::string early_answer(const std::string& job, WindowId after) override;
   analysis::WindowSpec spec_of(const store::Published& report) override;
   std::optional<store::Published> set_aside_in(const store::Published& report) override;
-  void note_pins_doubled(std::uint64_t lineup) override { pins_doubled_ = lineup; }
-  void note_pin_trouble(const std::string& trouble) override;
+  void note_pins(const peer::PinState& pins) override;
   std::vector<Blob> load(const store::Published& report, SliceId slice, peer::Purpose purpose) override;
   std::vector<Blob> load_part(const store::Published& report, SliceId slice,
                               const std::set<WorkerId>& workers) override;
@@ -47,11 +46,10 @@ class PeerBackend : public api::Backend {
   peer::Node& node_;
   ledger::Service& ledger_;
   store::ReportStore& reports_;
-  std::atomic<std::uint64_t> pins_doubled_ = 0;
   std::set<std::string> logged_strangers_;
   Nanos strangers_forgotten_at_ = 0;
   std::mutex mutex_;
-  std::string pin_trouble_;
+  peer::PinState pins_;
   peer::Status status_;  // a copy, so that a busy page costs the loop nothing
   std::chrono::steady_clock::time_point refreshed_at_;
   wire::Scope scope_;

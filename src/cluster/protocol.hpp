@@ -69,7 +69,8 @@ struct Health {
   std::uint64_t regained = 0;     // how often damage to its segments has passed
   std::uint64_t shed_spares = 0;  // how often it has shed events that only one other peer could take
   std::uint64_t compared = 0;     // the fingerprint of the peers whose reports it has last fetched what it lacked of
-  std::string pin_trouble;
+  std::string pin_trouble;        // these two as in peer::PinState
+  bool awaits_pins = false;
   std::vector<StreamId> no_room_for;             // those whose sources it has lately turned away, in order
   std::uint64_t room_bytes = 0, live_bytes = 0;  // for raw events, and taken by those that are not retired
   bool short_of_room = false;                    // it seconds a peer that asks for a higher floor
@@ -90,7 +91,7 @@ struct Health {
   MSGPACK_DEFINE(boot, following, accepting, current, ready, drains, archived, damaged, slow_disk, repaired, stalled,
                  most_stalled, decoding_wait, why_not_ready, disk_full, regained, shed_spares, compared, pin_trouble,
                  no_room_for, room_bytes, live_bytes, short_of_room, strains, votes, cut_off, refiled, hung_disk,
-                 turn_length, reconciled, cannot_mend, fails_probe, unread_logs, lacks_reports_of)
+                 turn_length, reconciled, cannot_mend, fails_probe, unread_logs, lacks_reports_of, awaits_pins)
 };
 
 // One window's analysis.

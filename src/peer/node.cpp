@@ -149,7 +149,8 @@ struct Node::Impl {
         .silent_for = context.roll.silent_for(peer),
         .zone = record.zone,
         .votes = health.votes,
-        .disk_failed = reported && !health.disk_works()};
+        .disk_failed = reported && !health.disk_works(),
+        .awaits_pins = health.awaits_pins};
   }
 
   // Only the peer whose turn it is knows whom a seal waits for. But all can tell this, and no list of peers shows it.
@@ -292,9 +293,12 @@ wire::Task<std::string> Node::early_answer(std::string job, WindowId after) {
 
 Retrieval& Node::retrieval() { return impl_->retrieval; }
 
-void Node::note_pins_doubled(std::uint64_t lineup) { impl_->repair.note_pins_doubled(lineup); }
-
-void Node::note_pin_trouble(std::string trouble) { impl_->context.roll.own_health().pin_trouble = std::move(trouble); }
+void Node::note_pins(PinState pins) {
+  impl_->repair.note_pins_doubled(pins.doubled);
+  cluster::Health& health = impl_->context.roll.own_health();
+  health.pin_trouble = std::move(pins.trouble);
+  health.awaits_pins = pins.awaits;
+}
 
 wire::Task<bool> Node::retire_pins(std::vector<std::string> names) {
   return replication::retire_own(impl_->context, cluster::keys::retired_pins(impl_->context.self.peer), pack(names));

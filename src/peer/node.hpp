@@ -53,11 +53,9 @@ class Node {
   bool is_displaced() const;
   // Returns once it hears from the ledger, or after `timeout`.
   wire::Task<> wait_for_ledger(Nanos timeout);
-  // Every pinned incident had two copies on peers that stay, as of that `Status::lineup`. A node that is never told
-  // takes there to be no pins.
-  void note_pins_doubled(std::uint64_t lineup);
-  void note_pin_trouble(std::string trouble);                             // see api::Backend
-  wire::Task<bool> retire_pins(std::vector<std::string> names);           // likewise
+  // A node that is never told takes there to be no pins.
+  void note_pins(PinState pins);
+  wire::Task<bool> retire_pins(std::vector<std::string> names);           // see api::Backend
   wire::Task<std::string> early_answer(std::string job, WindowId after);  // likewise
   Retrieval& retrieval();
   // These throw Error; see api::Backend.

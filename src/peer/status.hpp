@@ -28,6 +28,16 @@ struct PeerState {
   std::string zone;          // empty if it was given none
   bool votes = false;        // in the ledger, by its own word
   bool disk_failed = false;  // or it hangs
+  bool awaits_pins = false;  // as in PinState
+};
+
+// What a peer has found of the cluster's pinned incidents.
+struct PinState {
+  // They had the copies that there is room for, on peers that stay, as of this `Status::lineup`; or may not, if it is
+  // 0.
+  std::uint64_t doubled = 0;
+  std::string trouble;  // what keeps some from having enough copies, in words that follow the peer's name
+  bool awaits = false;  // peers have yet to copy or let go of some
 };
 
 // A peer that has been silent for less may be restarting, or merely out of one peer's reach.

@@ -1,7 +1,6 @@
 // The drain of a peer whose disk has failed, and which has the last copy of a pin.
 #include <fstream>
 
-#include "analysis/open_bugs.hpp"
 #include "api/fixture.hpp"
 #include "api/pin_shelf.hpp"
 
@@ -33,8 +32,7 @@ class LastPinOnAFailedDisk : public testing::Test {
 
 TEST_F(LastPinOnAFailedDisk, IsCopiedBeforeTheDrainEnds) {
   for (TestPeer* peer : {&failed, &first, &second}) show_drain_to(*peer);
-  // Copies begin 10 s into an absence.
-  const auto is_drained = [&] { return failed.backend.pins_doubled == kLineup; };
+  const auto is_drained = [&] { return first.backend.pins_doubled == kLineup; };
   ASSERT_TRUE(eventually(is_drained) || eventually(is_drained));
   EXPECT_TRUE(has_pin(first));
   EXPECT_TRUE(has_pin(second));
@@ -44,8 +42,9 @@ TEST_F(LastPinOnAFailedDisk, IsSetAsideIfItCannotBeRead) {
   const std::string name = PinId::of("j", {kStart + 15, kStart + 22}).file_name();
   std::ofstream(failed.directory.path() / "incidents" / "bundles" / name) << "unreadable";
   for (TestPeer* peer : {&failed, &first, &second}) show_drain_to(*peer);
-  const auto is_told = [&] { return failed.backend.pin_trouble().ends_with("no other peer has it"); };
+  const auto is_told = [&] { return first.backend.pin_trouble().ends_with("no other peer has it"); };
   EXPECT_TRUE(eventually(is_told) || eventually(is_told));
+  EXPECT_NE(first.backend.pins_doubled, kLineup);
   EXPECT_FALSE(has_pin(failed) || has_pin(first) || has_pin(second));
 }
 
@@ -60,14 +59,14 @@ TEST(PinOnADiskThatHangs, DoesNotHoldUpTheDrain) {
   };
   hung.publish("j", std::string(20, '.') + "33333" + std::string(35, '.'));
   EXPECT_TRUE(eventually([&] { return is_stuck.load(); }));
-  hung.backend.change([&](peer::Status& status) {
-    status.self = hung.address();
+  heir.backend.change([&](peer::Status& status) {
+    status.self = heir.address();
     status.peers = {{.address = hung.address(), .live = true, .draining = true, .disk_failed = true},
                     {heir.address(), true}};
     status.lineup = kLineup;
   });
-  const auto is_drained = [&] { return hung.backend.pins_doubled == kLineup; };
-  EXPECT_OPEN_BUG(1198, eventually(is_drained), true);
+  const auto is_drained = [&] { return heir.backend.pins_doubled == kLineup; };
+  EXPECT_TRUE(eventually(is_drained));
   hangs = false;
   hangs.notify_all();
 }

@@ -21,7 +21,7 @@ PeerShelf shelf_of(const std::string& peer, const std::vector<Windows>& pins, bo
 
 std::vector<std::string> planned(const std::vector<PeerShelf>& peers) {
   std::vector<std::string> copies;
-  for (const PinCopy& copy : plan_pin_copies(peers))
+  for (const PinCopy& copy : plan_pins(peers).copies)
     copies.push_back(fmt::format("{} to {}", copy.pin.id.from, copy.target));
   return copies;
 }
@@ -41,7 +41,7 @@ TEST(PinCopies, CopiesInOneZoneCountOnce) {
     std::string found;
     const std::vector shelves{shelf_of("a", {{1, 8}}, true), shelf_of("b", on_b, true),
                               shelf_of("c", {}, true, budget_of_c)};
-    for (const PinCopy& copy : plan_pin_copies(shelves, zoned)) found += copy.target;
+    for (const PinCopy& copy : plan_pins(shelves, {zoned}).copies) found += copy.target;
     return found;
   };
   EXPECT_EQ(targets({{1, 8}}, kGiB), "c");
@@ -60,8 +60,8 @@ TEST(PinCopies, CopiesInOneZoneCountOnce) {
   }
 }
 
-TEST(PinCopies, AWiderPinCountsForANarrowerOne) {
-  EXPECT_THAT(planned({shelf_of("a", {{1, 8}}, true), shelf_of("b", {{6, 6}}, true)}), ElementsAre("1 to b"));
+TEST(PinCopies, PinsOfOneOnsetThatDifferInWidthAreEachCopied) {
+  EXPECT_THAT(planned({shelf_of("a", {{1, 8}}, true), shelf_of("b", {{6, 6}}, true)}), ElementsAre("6 to a", "1 to b"));
 }
 
 TEST(PinCopies, NothingIsCopiedOnlyToBeEvicted) {
@@ -75,29 +75,25 @@ void put_evicting(PinShelf& shelf, const Pin& pin) {
   shelf.put(pin);
 }
 
-// As the peers do, each by itself. Returns how many rounds had copies to make.
+// As the peers do, each by itself. Returns how many rounds had anything to do.
 int copy_until_done(std::vector<PeerShelf>& peers, int most_rounds, bool is_away = false) {
-  const std::vector<std::string> absent(is_away ? 1 : 0, "absent");
-  int rounds = 0;
-  for (std::vector<PinCopy> plan; rounds < most_rounds && !(plan = plan_pin_copies(peers, {}, absent)).empty();
-       ++rounds) {
-    for (const PinCopy& copy : plan) {
-      PeerShelf& target = *std::ranges::find(peers, copy.target, &PeerShelf::peer);
-      PinShelf& shelf = target.shelf;
-      if (!copy.suits(shelf)) continue;
-      for (const PinId& id : copy.displaces) {
-        if (target.borrowed.erase(id) == 0 && copy.borrows) target.lent[id] = shelf.pins().at(id);
-        shelf.remove(id);
+  for (int rounds = 0; rounds < most_rounds; ++rounds) {
+    const PinPlan plan = plan_pins(peers, {.cautious = is_away});
+    bool changed = !plan.copies.empty();
+    for (PeerShelf& peer : peers) {
+      for (const auto& [id, bytes] : PinSizes(peer.shelf.pins())) {
+        if (peer.staying ? plan.gives(id, peer.peer) : is_away || plan.keepers.contains(id)) continue;
+        peer.shelf.remove(id);
+        changed = true;
       }
-      if (copy.source.empty()) continue;
-      put_evicting(shelf, copy.pin);
-      if (target.lent.erase(copy.pin.id) == 0 && copy.borrows) target.borrowed[copy.pin.id] = copy.pin.bytes;
+      for (const PinCopy& copy : plan.copies) {
+        if (copy.target == peer.peer) peer.shelf.put(copy.pin);
+      }
+      EXPECT_LE(peer.shelf.bytes(), peer.shelf.budget_bytes());
     }
+    if (!changed) return rounds;
   }
-  for (PeerShelf& peer : peers) {
-    if (!is_away) peer.lent = peer.borrowed = {};
-  }
-  return rounds;
+  return most_rounds;
 }
 
 TEST(PinCopies, PinsOfSeveralJobsDoNotChaseEachOtherRoundFullShelves) {
@@ -108,7 +104,13 @@ TEST(PinCopies, PinsOfSeveralJobsDoNotChaseEachOtherRoundFullShelves) {
     const Pin pin{PinId::of(std::to_string(random() % 6), {window, window}), 60 + random() % 80};
     const std::size_t left_out = random() % 3;
     for (const std::size_t keeper : {left_out + 1, left_out + 2}) put_evicting(peers[keeper % 3].shelf, pin);
-    ASSERT_LE(copy_until_done(peers, 100), 3) << window;
+    ASSERT_LE(copy_until_done(peers, 100), 1) << window;
+    std::uint64_t bytes = 0;
+    for (const PeerShelf& peer : peers) {
+      bytes += peer.shelf.bytes();
+      for (const auto& [id, size] : peer.shelf.pins()) ASSERT_EQ(holders_of(id, peers).size(), 2) << window;
+    }
+    ASSERT_TRUE(window < 50 || bytes > 3 * 1500 * 2 / 3) << window << ": " << bytes;
   }
 }
 
@@ -119,34 +121,52 @@ TEST(PinCopies, AQuietJobsOldPinIsCopiedToAShelfThatAnotherJobFills) {
   EXPECT_THAT(planned(peers), ElementsAre("1 to b"));
 }
 
+TEST(PinCopies, APinIsKeptOnEnoughPeersOrOnNone) {
+  const std::vector peers{shelf_of("a", {{1, 1}, {2, 2}, {3, 3}}, true), shelf_of("b", {{3, 3}}, true, 200)};
+  const PinPlan plan = plan_pins(peers);
+  EXPECT_THAT(plan.keepers, ElementsAre(testing::Key(PinId::of("j", {2, 2})), testing::Key(PinId::of("j", {3, 3}))));
+  EXPECT_EQ(plan.short_of_room, 0);
+  const PinPlan cautious = plan_pins(peers, {.cautious = true});
+  EXPECT_TRUE(cautious.keepers.size() == 3 && cautious.short_of_room == 1);
+}
+
+TEST(PinCopies, OneThatNoOtherQuotaCouldHoldIsKeptAndCounted) {
+  const PinPlan plan = plan_pins({shelf_of("a", {{1, 1}, {2, 2}}, true), shelf_of("b", {}, true, 50)});
+  EXPECT_TRUE(plan.keepers.size() == 2 && plan.short_of_room == 2);
+}
+
 TEST(PinCopies, ASpareCopyMakesWayWhileAPeerIsAway) {
   std::vector peers{shelf_of("a", {{1, 1}, {2, 2}}, true, 200), shelf_of("b", {{2, 2}, {3, 3}}, true, 200)};
-  const std::vector<PinCopy> plan = plan_pin_copies(peers, {}, {"absent"});
-  ASSERT_TRUE(plan.size() == 1 && plan[0].pin.id.from == 3 && !plan[0].evicts);
-  EXPECT_THAT(plan[0].displaces, ElementsAre(PinId::of("j", {2, 2})));
+  const PinPlan plan = plan_pins(peers, {.cautious = true});
+  ASSERT_TRUE(plan.copies.size() == 1 && plan.copies[0].pin.id.from == 3);
+  EXPECT_THAT(plan.keepers.at(PinId::of("j", {1, 1})), ElementsAre("a"));
+  EXPECT_THAT(plan.keepers.at(PinId::of("j", {2, 2})), ElementsAre("b"));
   peers[1] = shelf_of("b", {{3, 3}, {4, 4}}, true, 200);
-  EXPECT_EQ(plan_pin_copies(peers).size(), 2);
-  const std::vector<PinCopy> without_spares = plan_pin_copies(peers, {}, {"absent"});
+  EXPECT_EQ(plan_pins(peers).copies.size(), 2);
+  const std::vector<PinCopy> without_spares = plan_pins(peers, {.cautious = true}).copies;
   EXPECT_TRUE(without_spares.size() == 1 && without_spares[0].pin.id.from == 4) << "only the newest may evict";
 }
 
 TEST(PinCopies, NoneIsSpareThatASecondToleratedFailureWouldNeed) {
   const std::vector peers{shelf_of("a", {{1, 1}, {2, 2}}, true, 200), shelf_of("b", {{1, 1}, {3, 3}}, true, 200),
-                          shelf_of("c", {{2, 2}}, true, 0), shelf_of("d", {{2, 2}}, true, 0)};
+                          shelf_of("c", {{2, 2}}, true, 100), shelf_of("d", {{2, 2}, {3, 3}}, true, 200)};
   const std::vector<std::string> all{"a", "b", "c", "d", "absent"};
-  const cluster::Redundancy::Zones zones{{"a", "x"}, {"b", "y"}, {"absent", "y"}, {"c", "z"}, {"d", "x"}};
-  for (const auto& redundancy : {cluster::Redundancy(2, {}, all), cluster::Redundancy(1, zones, all)}) {
-    const std::vector<PinCopy> plan =
-        plan_pin_copies({peers.begin(), peers.begin() + 2 + redundancy.tolerate()}, redundancy, {"absent"});
-    EXPECT_THAT(plan.at(0).displaces, ElementsAre(PinId::of("j", {2, 2}))) << redundancy.tolerate();
-  }
+  const PinPlan plan = plan_pins(peers, {cluster::Redundancy(2, {}, all), true});
+  EXPECT_EQ(plan.keepers.at(PinId::of("j", {3, 3})).size(), 3);
+  for (const WindowId window : {1, 2}) EXPECT_EQ(plan.keepers.at(PinId::of("j", {window, window})).size(), 2);
+}
+
+TEST(PinCopies, ADrainingPeersLastCopyIsStillOwedToFullDisks) {
+  std::vector peers{shelf_of("a", {{1, 1}}, false), shelf_of("b", {}, true), shelf_of("c", {}, true)};
+  peers[1].disk_full = peers[2].disk_full = true;
+  EXPECT_EQ(plan_pins(peers, {.cautious = true}).short_of_room, 1);
 }
 
 TEST(PinCopies, OneIsStillOwedToAFullDisk) {
   std::vector peers{shelf_of("a", {{1, 1}}, true), shelf_of("b", {}, true)};
   peers[1].disk_full = true;
-  EXPECT_THAT(planned(peers), ElementsAre("1 to b"));
-  EXPECT_THAT(plan_pin_copies(peers, {}, {"b"}), IsEmpty());
+  const PinPlan plan = plan_pins(peers, {.cautious = true});
+  EXPECT_TRUE(plan.copies.empty() && plan.short_of_room == 1);
 }
 
 std::set<PinId> kept_by(const std::vector<PeerShelf>& peers) {

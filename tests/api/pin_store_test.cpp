@@ -61,22 +61,19 @@ TEST(PinStore, OneThatIsSetAsideDoesNotLeaveBeforeItsTurn) {
   EXPECT_THAT(store.aside(), ElementsAre(PinId::of("j", {2, 2})));
 }
 
-TEST(PinStore, WhatIsLentOutlastsARestartUntilItIsBack) {
+TEST(PinStore, PinsOfAnEarlierReleaseAreInheritedUntilTheyAreAdopted) {
   const test::ScratchDirectory directory;
-  const Pin lent{PinId::of("j", {1, 1}), 90}, borrowed{PinId::of("j", {2, 2}), 100};
-  std::optional<PinStore> store(std::in_place, directory.path(), 100);
-  add(*store, "j", 1, lent.bytes);
-  store->let_go({&lent.id, 1}, true);
-  store->borrow(borrowed);
-  add(*store, "j", 2, borrowed.bytes);
-  store->erase(lent.id);
-  store.emplace(directory.path(), 100);
-  EXPECT_EQ(store->stock().lent, (PinSizes{{lent.id, lent.bytes}}));
-  EXPECT_EQ(store->stock().borrowed, (PinSizes{{borrowed.id, borrowed.bytes}}));
-  store->forget_lent();
-  store.emplace(directory.path(), 100);
-  EXPECT_THAT(store->stock().lent, IsEmpty());
-  EXPECT_THAT(store->stock().borrowed, IsEmpty());
+  const auto file = directory.path() / PinId::of("j", {1, 1}).file_name();
+  for (const char* suffix : {"", ".borrowed", ".lent-1"}) std::ofstream(file.string() + suffix) << "x";
+  std::optional<PinStore> store;
+  for (const bool inherited : {true, true, false}) {
+    const bool is_second = store.has_value();
+    store.emplace(directory.path(), 100);
+    EXPECT_THAT(held(*store, "j"), ElementsAre(1));
+    EXPECT_EQ(store->stock().inherited, inherited);
+    if (is_second) store->adopt();
+  }
+  EXPECT_FALSE(std::filesystem::exists(file.string() + ".borrowed"));
 }
 
 TEST(PinStore, KeepsNothingOfABundleThatFails) {

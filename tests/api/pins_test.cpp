@@ -4,9 +4,9 @@
 
 #include <fstream>
 
-#include "analysis/open_bugs.hpp"
 #include "api/fixture.hpp"
 #include "api/pinner.hpp"
+#include "base/live.hpp"
 
 namespace holdup::api {
 namespace {
@@ -145,7 +145,7 @@ TEST_F(AgedOut, ADrainDoesNotWaitForACopyOntoAFullDisk) {
   EXPECT_TRUE(eventually([&] { return keeper.backend.pins_doubled == 7; }));
 }
 
-TEST_F(AgedOut, APinOnAFailedDiskIsCopiedAgainAndHandedBack) {
+TEST_F(AgedOut, APinOnAFailedDiskIsCopiedAgainAndHasTwoCopiesOnceItIsBack) {
   TestPeer failed{kGiB}, spare{kGiB};
   introduce_all({&failed, &keeper});
   ASSERT_TRUE(eventually([&] { return pins_on(failed) == 1; }));
@@ -167,7 +167,9 @@ TEST_F(AgedOut, APinOnAFailedDiskIsCopiedAgainAndHandedBack) {
   ASSERT_TRUE(eventually([&] { return pins_on(spare) == 1; }));
   std::ofstream(file) << while_held;
   set_failed(false);
-  EXPECT_TRUE(eventually([&] { return pins_on(spare) == 0 && spare.backend.pins_doubled == 9; }));
+  for (TestPeer* peer : {&failed, &keeper}) peer->backend.change([](peer::Status& status) { ++status.lineup; });
+  EXPECT_TRUE(eventually([&] { return spare.backend.pins_doubled == 9 && !spare.backend.awaits_pins; }));
+  EXPECT_EQ(pins_on(failed) + pins_on(keeper) + pins_on(spare), 2);
 }
 
 TEST_F(AgedOut, ADamagedPinIsNeitherCopiedNorCounted) {
@@ -240,14 +242,11 @@ TEST_F(AgedOut, APinThatAQuotaEvictsIsCopiedToAPeerWithRoom) {
   std::string job = "k";
   while (!is_keeper(small.backend.status(), job, kStart + 40)) job += "k";
   small.publish(job, std::string(40, '.') + "33333" + std::string(20, '.'));
-  const auto published_at = std::chrono::steady_clock::now();
-  ASSERT_TRUE(eventually([&] { return !small.backend.pin_trouble().empty(); }));
-  EXPECT_LT(std::chrono::steady_clock::now() - published_at, std::chrono::seconds(10))
-      << "only a new pin's other keeper is given that long";
-  EXPECT_EQ(small.backend.pins_doubled, 0);
+  ASSERT_TRUE(eventually([&] { return small.backend.awaits_pins.load(); }));
+  EXPECT_TRUE(download(small, query(15, 22) + "&local=1").bytes == while_held) << "it still has two copies";
   for (TestPeer* peer : {&keeper, &roomy})
-    peer->backend.change([&](peer::Status& status) { status.peers[1].pin_trouble = small.backend.pin_trouble(); });
-  EXPECT_TRUE(eventually([&] { return small.backend.pins_doubled == 8; }));
+    peer->backend.change([&](peer::Status& status) { status.peers[1].awaits_pins = true; });
+  EXPECT_TRUE(eventually([&] { return small.backend.pins_doubled == 8 && !small.backend.awaits_pins; }));
   EXPECT_TRUE(download(roomy, query(15, 22) + "&local=1").bytes == while_held);
 }
 
@@ -263,14 +262,14 @@ TEST_F(AgedOut, APinIsDeletedOnlyOnceItIsCopiedAndRetired) {
   std::string job = "k";
   while (!is_keeper(small.backend.status(), job, kStart + 40)) job += "k";
   small.publish(job, std::string(40, '.') + "33333" + std::string(20, '.'));
-  ASSERT_TRUE(eventually([&] { return small.backend.pins_doubled == 0; }));
+  ASSERT_TRUE(eventually([&] { return small.backend.awaits_pins.load(); }));
   EXPECT_TRUE(exists(file)) << "no other peer has copied it yet";
 
-  // The one that is leaving is the last copy now.
   small.backend.has_ledger = false;
-  introduce_all({&small, &roomy});
-  roomy.backend.change([](peer::Status& status) { ++status.lineup; });
-  ASSERT_TRUE(eventually([&] { return small.backend.pins_doubled == 7; }));
+  for (TestPeer* peer : {&keeper, &roomy}) peer->backend.change([](peer::Status& status) { ++status.lineup; });
+  ASSERT_TRUE(eventually([&] { return !roomy.json(job_path("j", "pins") + "local=1")["pins"].empty(); }));
+  small.backend.change([](peer::Status& status) { ++status.lineup; });
+  ASSERT_TRUE(eventually([&] { return small.backend.pins_doubled == 8; }));
   EXPECT_TRUE(download(roomy, query(15, 22) + "&local=1").bytes == while_held);
   EXPECT_TRUE(exists(file)) << "the ledger has not retired it";
   small.backend.has_ledger = true;
@@ -318,12 +317,60 @@ TEST_F(FullShelf, StatusCountsThePinsThatNoOtherQuotaHasRoomFor) {
   TestPeer none;
   introduce_all({&full, &none, &other});
   ASSERT_TRUE(eventually([&] { return full.backend.pins_doubled == 7; }));
-  const auto says = [&] { return full.json("/api/v1/status")["survives"]["text"].get<std::string>(); };
   full.backend.change([](peer::Status& status) {
     for (peer::PeerState& peer : status.peers) peer.accepting = true;
   });
-  EXPECT_THAT(says(), testing::EndsWith("has no room to copy them: 1."));
-  EXPECT_OPEN_BUG(1161, full.json("/api/v1/status")["survives"]["peers"].get<int>(), 0);
+  ASSERT_EQ(full.json("/api/v1/status")["survives"]["peers"], 1);
+  const std::string trouble = full.backend.pin_trouble();  // as every peer is told
+  full.backend.change([&](peer::Status& status) { status.peers.front().pin_trouble = trouble; });
+  const Json status = full.json("/api/v1/status");
+  EXPECT_THAT(status["problems"].dump(), testing::HasSubstr("--incident-bytes has no room: 1"));
+  EXPECT_EQ(status["survives"]["peers"], 0);
+  EXPECT_TRUE(exists(older));
+}
+
+// `large` has three pins, and `small` has room for two.
+class Overfull : public AgedOut {
+ protected:
+  void stock(bool as_an_earlier_release) {
+    const auto bundles = large.directory.path() / "incidents" / "bundles";
+    large.restart([&] {
+      if (as_an_earlier_release) std::filesystem::remove(bundles / "adopted");
+      for (const WindowId window : {1, 2, 3})
+        std::ofstream(bundles / PinId::of("j", {window, window}).file_name()) << while_held;
+      large.backend.change([&](peer::Status& status) {
+        status.time = window_start(kStart);
+        status.peers = {{small.address(), true, true}};
+      });
+    });
+    introduce_all({&large, &small});
+  }
+  bool is_settled() const {
+    return large.backend.pins_doubled == 7 && small.backend.pins_doubled == 7 && !large.backend.awaits_pins &&
+           !small.backend.awaits_pins;
+  }
+
+  TestPeer large{kGiB}, small{2 * while_held.size()};
+};
+
+TEST_F(Overfull, QuotasKeepOnlyThePinsThatTheyCanKeepTwice) {
+  stock(false);
+  ASSERT_TRUE(eventually([&] { return is_settled(); }));
+  EXPECT_EQ(pins_on(large), 2);
+  EXPECT_EQ(large.json("/api/v1/pins")["pins"], small.json("/api/v1/pins")["pins"]);
+  EXPECT_EQ(large.backend.pin_trouble() + small.backend.pin_trouble(), "");
+}
+
+TEST_F(Overfull, PinsOfAnEarlierReleaseStayAndAreToldOfUntilANewOneComes) {
+  stock(true);
+  ASSERT_TRUE(eventually([&] { return is_settled(); }));
+  EXPECT_EQ(pins_on(large), 3);
+  EXPECT_THAT(large.backend.pin_trouble(), testing::EndsWith("has no room: 1"));
+  large.publish("j", std::string(20, '.') + "33333" + std::string(35, '.'));
+  ASSERT_TRUE(eventually([&] { return large.backend.awaits_pins.load(); }));
+  small.backend.change([](peer::Status& status) { status.peers.front().awaits_pins = true; });
+  ASSERT_TRUE(eventually([&] { return is_settled() && large.backend.pin_trouble().empty(); }));
+  EXPECT_EQ(large.json("/api/v1/pins")["pins"], small.json("/api/v1/pins")["pins"]);
 }
 
 TEST_F(AgedOut, ARestartDoesNotPinAgainWhatTheQuotaHasEvicted) {
@@ -366,7 +413,7 @@ TEST_F(AgedOut, ADrainOntoFullShelvesEndsBesideADeadPeer) {
 }
 
 TEST_F(AgedOut, AThirdCopyMakesWayBeforeAnyPinsLast) {
-  TestPeer first{2 * while_held.size()}, second{2 * while_held.size()}, third{while_held.size()};
+  TestPeer first{2 * while_held.size()}, second{2 * while_held.size()}, third{2 * while_held.size()};
   const auto stock = [&](TestPeer& peer, const std::vector<WindowId>& windows) {
     peer.restart([&] {
       for (const WindowId window : windows)
@@ -380,11 +427,11 @@ TEST_F(AgedOut, AThirdCopyMakesWayBeforeAnyPinsLast) {
   introduce_all({&first, &second, &third});
   std::multiset<WindowId> held;
   for (TestPeer* peer : {&first, &second, &third}) {
-    ASSERT_TRUE(eventually([&] { return peer->backend.pins_doubled == 7; }));
+    ASSERT_TRUE(eventually([&] { return peer->backend.pins_doubled == 7 && !peer->backend.awaits_pins; }));
     const Json listed = peer->json("/api/v1/pins");
     for (const Json& pin : listed["pins"]) held.insert(PinId::parse(pin["name"])->from);
   }
-  EXPECT_THAT(held, ElementsAre(21, 22, 22, 23, 23));
+  EXPECT_THAT(held, ElementsAre(21, 21, 22, 22, 23, 23));
 }
 
 TEST(Pinner, AWidePinIsCopiedToAKeeperThatWroteANarrowOne) {
@@ -405,7 +452,9 @@ TEST(Pinner, AWidePinWithOneCopyIsNotTakenForDoubled) {
   ASSERT_TRUE(eventually([&] { return pins_on(roomy) == 1; }));
   const auto pinned_at = std::chrono::steady_clock::now();
   ASSERT_TRUE(eventually([&] { return roomy.backend.pins_doubled == 0; }));
-  EXPECT_LT(std::chrono::steady_clock::now() - pinned_at, std::chrono::seconds(8));
+  if (asserts_real_times()) {
+    EXPECT_LT(std::chrono::steady_clock::now() - pinned_at, std::chrono::seconds(8));
+  }
 
   // The clock stands still, so the pin stays new.
   small.publish("j", story);

@@ -54,10 +54,11 @@ class StoredBackend : public api::Backend {
     leases_.push_back(lease);
   }
   bool retire_pins(const std::vector<std::string>& /*names*/) override { return has_ledger; }
-  void note_pins_doubled(std::uint64_t lineup) override { pins_doubled = lineup; }
-  void note_pin_trouble(const std::string& trouble) override {
+  void note_pins(const peer::PinState& pins) override {
     const std::scoped_lock lock(mutex_);
-    pin_trouble_ = trouble;
+    pin_trouble_ = pins.trouble;
+    awaits_pins = pins.awaits;
+    pins_doubled = pins.doubled;
   }
   std::string administer(peer::Order order, const std::string& peer) override {
     if (order != peer::Order::drain) throw Error(peer + " is still alive");
@@ -81,6 +82,7 @@ class StoredBackend : public api::Backend {
   std::atomic<WindowId> oldest_events = 0, given_up = 0, unanalysed = 0;
   std::atomic<WindowId> second_launch_from = std::numeric_limits<WindowId>::max();
   std::atomic<std::uint64_t> pins_doubled = 0;
+  std::atomic<bool> awaits_pins = false;
   std::atomic<bool> alone = false, has_ledger = true;
   std::atomic<WindowId> retired = 0;       // out of turn, as older ones were leased
   std::atomic<WindowId> empty_before = 0;  // such windows lack nothing, whatever has been retired

@@ -102,7 +102,7 @@ TEST_F(UnsoundDisks, AReplacementThatRestartsIsNotReadyUntilItIsFilled) {
 
   restart_with_its_disk("b");
   const auto waits_for_copies = [&] { return peers.at("b").node.status().why_not_ready.starts_with("it began with"); };
-  peers.at("b").node.note_pins_doubled(0);
+  peers.at("b").node.note_pins({0});
   EXPECT_FALSE(run_until(waits_for_copies, 10 * kSecond));
 }
 
@@ -196,7 +196,7 @@ TEST_F(UnsoundDisks, OneThatHasFailedIsDrainedOntoAPeerThatJoinedAnIdleCluster) 
 TEST_F(UnsoundDisks, OneThatHangsIsDrainedThoughItsOwnPinsNeverReport) {
   retention.bytes = 16 * kKiB;
   run_on({{"a", 200}, {"b", 200}, {"c", 200}, {"d", 200}});
-  peers.at("d").node.note_pins_doubled(0);
+  peers.at("d").node.note_pins({0});
   peers.at("d").loop.hang_disk_for(3600 * kSecond);
   world.run_for(40 * kSecond);
   restart_with_its_disk("a");
@@ -207,11 +207,11 @@ TEST_F(UnsoundDisks, OneThatHangsIsDrainedThoughItsOwnPinsNeverReport) {
 
 TEST_F(UnsoundDisks, ADrainWaitsForThePinsOnTheWordOfThePeersThatStay) {
   run_on({{"a", 200}, {"b", 200}, {"c", 200}, {"d", 200}});
-  for (const char* peer : {"a", "b", "c"}) peers.at(peer).node.note_pins_doubled(0);
+  for (const char* peer : {"a", "b", "c"}) peers.at(peer).node.note_pins({0});
   drain("d");
   EXPECT_FALSE(run_until([&] { return drained("d"); }, 30 * kSecond));
   EXPECT_EQ(peers.at("b").node.status().peers.back().drain_awaits, "its pinned incidents are being copied");
-  for (const char* peer : {"a", "b", "c"}) peers.at(peer).node.note_pins_doubled(peers.at(peer).node.status().lineup);
+  for (const char* peer : {"a", "b", "c"}) peers.at(peer).node.note_pins({peers.at(peer).node.status().lineup});
   EXPECT_TRUE(run_until([&] { return drained("d"); }, 2 * kSecond));
 }
 
