@@ -65,7 +65,7 @@ Each has a paragraph of its own, so that changes to two of them merge. When you 
 
 **1333.** When all of 16,384 ranks meet in each collective, one window's walk takes 2 to 20 s. Open.
 
-**1334.** A restarted ledger member reads etcd in quadratic time. Open.
+**1334.** A restarted ledger member read etcd in quadratic time. [Fixed](1334-reading-etcd-in-sections.md), with `LargeEtcd.IsReadWithoutVisitingAllItsKeysForEachPage`.
 
 **1335.** A wiped peer of a fleet is slow to be ready, in proportion to the history. Open.
 

@@ -272,25 +272,37 @@ Revision EtcdClient::scan_changes(std::map<std::string, Revision> known, const s
   return revision;
 }
 
+// etcd visits every key of a range to count them, whatever the limit. So the small pages of a large ledger are read in
+// sections, each of which ends where one large page of bare keys does.
 Revision EtcdClient::scan(Revision revision, bool keys_only, const std::function<void(Write)>& take) const {
-  std::optional<std::uint64_t> keys;  // each page counts those from its own first on
+  std::string from(1, kDataPrefix), end = kDataEnd;
+  const auto read_page = [&](bool without_values) {
+    return call("KV/Range", ProtoWriter()
+                                .bytes(RangeField::key, from)
+                                .bytes(RangeField::end, end)
+                                .number(RangeField::limit, without_values ? kPageKeysWithoutValues : kPageKeys)
+                                .number(RangeField::revision, revision)
+                                .number(RangeField::keys_only, without_values ? 1 : 0));
+  };
+  const auto key_after = [](ProtoReader pair) { return std::string(pair[PairField::key].view()) + '\0'; };
+  std::optional<std::uint64_t> keys;  // the first page counts them all
   std::uint64_t taken = 0;
-  for (std::string from(1, kDataPrefix);;) {
-    const std::string bytes =
-        call("KV/Range", ProtoWriter()
-                             .bytes(RangeField::key, from)
-                             .bytes(RangeField::end, kDataEnd)
-                             .number(RangeField::limit, keys_only ? kPageKeysWithoutValues : kPageKeys)
-                             .number(RangeField::revision, revision)
-                             .number(RangeField::keys_only, keys_only ? 1 : 0));
+  for (;;) {
+    const std::string bytes = read_page(keys_only);
     const ProtoReader reply(bytes);
     if (revision == 0) revision = revision_of(reply);
     if (!keys) keys = reply.number(RangeReplyField::count);
     const std::vector<ProtoReader> page = reply.list(RangeReplyField::pairs);
     for (const ProtoReader pair : page) take(write_of(pair));
     taken += page.size();
-    if (reply.number(RangeReplyField::more) == 0 || page.empty()) break;
-    from = std::string(page.back()[PairField::key].view()) + '\0';
+    const bool ends_range = reply.number(RangeReplyField::more) == 0;
+    if (page.empty() || (ends_range && end == kDataEnd)) break;
+    from = key_after(page.back());
+    if (ends_range) end = kDataEnd;
+    if (keys_only || end != kDataEnd || taken + kPageKeysWithoutValues >= *keys) continue;
+    const std::string section = read_page(true);
+    if (const auto listed = ProtoReader(section).list(RangeReplyField::pairs); !listed.empty())
+      end = key_after(listed.back());
   }
   if (taken != *keys) throw Error(fmt::format("etcd sent {} of its {} keys", taken, *keys));
   return revision;

@@ -69,6 +69,26 @@ TEST_F(ScriptedEtcd, ASnapshotIsWholeOrFails) {
   }
 }
 
+TEST(LargeEtcd, IsReadWithoutVisitingAllItsKeysForEachPage) {
+  constexpr std::size_t kKeys = 50'000;
+  std::vector<std::string> keys;
+  while (keys.size() < kKeys) keys.push_back("d" + std::to_string(kKeys + keys.size()));
+  std::size_t visited = 0;
+  FakeEtcd etcd([&](const std::string& /*method*/, ProtoReader request) {
+    const std::span range(std::ranges::lower_bound(keys, request[RangeField::key].view()),
+                          std::ranges::lower_bound(keys, request[RangeField::end].view()));
+    const std::size_t sent = std::min<std::size_t>(range.size(), request.number(RangeField::limit));
+    visited += range.size();
+    ProtoWriter reply = FakeEtcd::header();
+    for (const std::string& key : range.first(sent))
+      reply.bytes(RangeReplyField::pairs, ProtoWriter().bytes(PairField::key, key));
+    reply.number(RangeReplyField::more, sent < range.size() ? 1 : 0).number(RangeReplyField::count, range.size());
+    return FakeEtcd::Messages{std::string(reply)};
+  });
+  EXPECT_EQ(EtcdClient(etcd, std::chrono::seconds(20)).snapshot().writes.size(), kKeys);
+  EXPECT_LT(visited, 50 * kKeys) << "pages of 64 with no end visit each key 390 times";
+}
+
 // One message of a watch, with a write of the key "a" at each of these revisions.
 std::string watched(const std::vector<Revision>& revisions) {
   ProtoWriter message;
@@ -171,6 +191,16 @@ TEST_F(RealEtcd, AScanThatCompactionsOvertakeReadsOnlyWhatItStillLacks) {
   EXPECT_EQ(contents.size(), 297);
   EXPECT_FALSE(contents.contains("101") || contents.contains("103"));
   EXPECT_EQ(contents.at("110").value, "240");
+}
+
+TEST_F(RealEtcd, AScanOfSeveralSectionsIsWhole) {
+  constexpr int kKeys = 10'000;
+  Transaction filling;
+  for (int key = 1; key <= kKeys; ++key) {
+    filling.writes.push_back({std::to_string(key), "value"});
+    if (key % 50 == 0) ASSERT_TRUE(client.commit(std::exchange(filling, {})));
+  }
+  EXPECT_EQ(std::ranges::count(client.snapshot().writes, "value", &Write::value), kKeys);
 }
 
 TEST_F(RealEtcd, AFullLedgerTakesDeletions) {
