@@ -31,6 +31,14 @@ TEST(Limit, AStageWhoseInputComesInTooFewTasksIsNamedAndNoWorker) {
   EXPECT_FALSE(verdict.contains("more_workers"));
 }
 
+TEST(Limit, SoIsOneThatHasAlwaysHadTooFewThoughThatIsNoHarm) {
+  const std::vector<Json> all = with_few_tasks(1, 0, 40);
+  for (const Json& report : std::span(all).subspan(3))
+    EXPECT_THAT(report["verdict"]["text"], HasSubstr("only 1 task for 8"));
+  EXPECT_THAT(answers(all, 13), ElementsAre("fine slow_operator join standing"));
+  for (const Json& report : all) EXPECT_FALSE(report["verdict"].value("confirmed", false));
+}
+
 TEST(Limit, TheTailOfAWideRoundIsNotTooFewTasks) {
   const auto task = [](int partition, WorkerId, Nanos now) {
     return Task{.size = partition == 0 && now >= ms(10'000) ? 3000 : 100};
@@ -38,6 +46,15 @@ TEST(Limit, TheTailOfAWideRoundIsNotTooFewTasks) {
   for (const Json& report :
        Tasks{.task = task, .workers = 8, .partitions = 16, .usual = ms(200), .labels = true}.play(30))
     EXPECT_THAT(report["verdict"]["text"], Not(HasSubstr("the rest are idle")));
+}
+
+// A job restores its state for two seconds, and then works off what has come meanwhile.
+TEST(Limit, TheWorkThatFollowsAJobsStartUpIsNotNewToIt) {
+  const auto work = [](WorkerId, Nanos now) {
+    return std::vector<Piece>{now < ms(3000) ? Piece{"restore", ms(20)} : Piece{"score", ms(60), 100}};
+  };
+  for (const Json& report : Ranks{work}.play(30))
+    EXPECT_THAT(report["verdict"]["text"], Not(HasSubstr("new to the job")));
 }
 
 // Each token is a run. From 20 s, one rank in each step generates five times as many, at the usual speed.

@@ -73,6 +73,19 @@ TEST(Machines, OneThatGetsAsMuchCpuTimeAsEverIsItsOwnRival) {
   EXPECT_THAT(all.back()["verdict"]["advice"], HasSubstr("Spread the job's workers"));
 }
 
+// Its workers wait for a core no longer than the others, but only because they are blocked on threads that have none.
+TEST(Machines, AProcessWhoseOwnThreadsStarveItsWorkersLacksCoresToo) {
+  const auto starves = [](WorkerId id, Nanos now) { return now >= kMachineChanges && id / 2 == 1; };
+  Script script = computing([&](WorkerId id, Nanos now) { return starves(id, now) ? ms(80) : ms(20); }).write(24);
+  place_in_pairs(script, 8);
+  sign_slices(script, 24, [&](WorkerId id, Nanos now) {
+    if (now < kMachineChanges) return Vitals{.cpu_ns = ms(24), .run_queue_ns = ms(32)};
+    return starves(id, now) ? Vitals{.cpu_ns = ms(2), .run_queue_ns = ms(30)}
+                            : Vitals{.cpu_ns = ms(6), .run_queue_ns = ms(8)};
+  });
+  EXPECT_THAT(places_named(reports(script, 24), 17), ElementsAre("slow_worker h0 p1 cpu_contention"));
+}
+
 TEST(Machines, ProcessesThatAllWaitForCoresAccuseNobody) {
   Script script = computing([](WorkerId, Nanos) { return ms(20); }).write(30);
   place_in_pairs(script, 8);
@@ -81,6 +94,35 @@ TEST(Machines, ProcessesThatAllWaitForCoresAccuseNobody) {
     return Vitals{.cpu_ns = ms(99) - queued, .run_queue_ns = queued};
   });
   EXPECT_THAT(places_named(reports(script, 30), 0), ElementsAre("none"));
+}
+
+// Two stages share each host's core. From 12 s the first takes far more of it, and the second holds the path.
+TEST(Machines, AStageThatTakesTheCoresIsNamedAndNotTheOneThatWaitsForThem) {
+  constexpr WorkerId kHosts = 3;
+  Script script(2 * kHosts);
+  for (WorkerId host = 0; host < kHosts; ++host) {
+    const WorkerId parser = host, scorer = kHosts + host;
+    script[parser].names =
+        script[scorer].names = {.process = "tm" + std::to_string(host), .host = "h" + std::to_string(host)};
+    for (Nanos now = ms(1 + host); now < ms(24'000);) {
+      const bool is_dear = now >= kMachineChanges;
+      script.run(parser, now - ms(1), "parse", 100);
+      const Nanos parsed = now + (is_dear ? ms(24) : ms(1)), scored = now + (is_dear ? ms(34) : ms(20));
+      script.message(parser, parsed, scorer, scored);
+      script.wait(parser, parsed);
+      script.run(scorer, now + 1, "score", 100);
+      script.add(scorer, scored - 1, Kind::output);
+      now = scored;
+    }
+  }
+  sign_slices(script, 24, [](WorkerId id, Nanos now) {
+    if (now < kMachineChanges)
+      return id < kHosts ? Vitals{.cpu_ns = ms(5), .run_queue_ns = ms(5)}
+                         : Vitals{.cpu_ns = ms(95), .run_queue_ns = ms(5)};
+    return id < kHosts ? Vitals{.cpu_ns = ms(42), .run_queue_ns = ms(32)}
+                       : Vitals{.cpu_ns = ms(57), .run_queue_ns = ms(43)};
+  });
+  EXPECT_THAT(answers(reports(script, 24), 15), ElementsAre("slower slow_operator parse"));
 }
 
 TEST(Turns, RanksOfOneHostThatAreSlowInTurnPointToThatHost) {

@@ -86,7 +86,7 @@ TEST(WakeUps, LongCallsThatGrowByDegreesAreNamedToo) {
 
 TEST(WakeUps, ASpellSoonAfterARealFaultIsNoFault) {
   const Lookups again{.longer = ms(3), .every = ms(200), .rest_from = ms(60'000)};
-  EXPECT_OPEN_BUG(1200, again.answers_from(66), ElementsAre("fine none"));
+  EXPECT_THAT(again.answers_from(66), ElementsAre("fine none"));
 }
 
 // Where results come this often, nothing holds them back, so the paths are the whole of the latency.

@@ -157,6 +157,28 @@ TEST(RestlessStages, AWorkerThatStaysFarSlowerIsNamedBeforeItsMeanShowsIt) {
   EXPECT_THAT(answers(with_timers(task).play(32), 25), ElementsAre(HasSubstr("slow_worker 3")));
 }
 
+// Six subtasks always have input, and share a disk that stalls one after another for up to seconds at a time.
+TEST(RestlessStages, WorkersThatStallInTurnOnWhatTheyShareAreTheirStage) {
+  constexpr WorkerId kSubtasks = 6, kSource = kSubtasks;
+  constexpr int kWindows = 50;
+  Script script(kSubtasks + 1);
+  for (WorkerId id = 0; id < kSubtasks; ++id) {
+    script[id].names = {.process = "tm-" + std::to_string(id / 2), .host = "node-" + std::to_string(id / 2)};
+    for (Nanos now = ms(1 + id), run = 0; now < kWindows * kSecond; ++run) {
+      script.message(kSource, now - kHop, id, now);
+      script.run(id, now, "aggregate");
+      const Nanos stall = mix(id, run) % (now < ms(15'000) ? 40 : 5) == 0 ? ms(500 + mix(run, id) % 2500) : 0;
+      now += ms(100 + mix(run, id + 7) % 200) + stall;
+      script.add(id, now - 2, Kind::records, 0, 600);
+      script.add(id, now - 1, Kind::output);
+    }
+  }
+  script.wait(kSource, 0);
+  const std::set<std::string> found = answers(reports(script, kWindows), 20);
+  EXPECT_THAT(found, testing::Each(testing::Not(testing::ContainsRegex("slow_worker|skew"))));
+  EXPECT_THAT(found, Contains(HasSubstr("slow_operator aggregate")));
+}
+
 TEST(RestlessStages, AHotKeyShowsOverSeveralWindowsThoughItsRecordsAreCheap) {
   const auto task = [](WorkerId id, Nanos now) {
     return Piece{"join", ms(20), id == 3 && now >= kChangeAt ? 300U : 100U};

@@ -216,7 +216,7 @@ TEST(WrongKind, ARoundOfOneTaskAccusesNobody) {
   Script script = many.write(0);
   Nanos now = 0;
   for (int round = 0; now < ms(30'000); ++round) now = (round == 40 ? one : many).write_round(script, round, now);
-  EXPECT_OPEN_BUG(338, answers(reports(script, 30), 0), Each(Not(testing::ContainsRegex("skew|slow_worker"))));
+  EXPECT_THAT(answers(reports(script, 30), 0), Each(Not(testing::ContainsRegex("skew|slow_worker"))));
 }
 
 // A query's short stages are followed by one whose tasks all take 25 s.

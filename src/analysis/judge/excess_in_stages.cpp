@@ -178,7 +178,9 @@ std::optional<Finding> StageExcess::against_past(const std::string& op, const Li
                                  !has_only_smaller_runs(now_, symptom_, stage, like);
   const bool harmed =
       symptom_.is_slower() || (dearer && symptom_.strain >= beyond(kNotable, kOne)) || speaks_for_itself;
-  if (!finding || factor < (kOne + kNotable) / 2 || !(harmed || now_.accuses(finding->culprit))) return std::nullopt;
+  // A new stage has no cost to return to, so only the harm can end its accusation.
+  const bool stays = finding && now_.accuses(finding->culprit) && (stage.lessons > 0 || now_.before.harm.holds);
+  if (!finding || factor < (kOne + kNotable) / 2 || !(harmed || stays)) return std::nullopt;
   // Its first runs may have been too long to be timed before. Nor is one new that had a turn in an earlier phase.
   if (stage.lessons == 0 && (stage.from_start || stage.turn_cost > 0)) return std::nullopt;
   const Ratio share = std::min(kOne, finding->excess + share_of_own_waits(op, factor)), part = beyond(factor, kOne);

@@ -3,6 +3,7 @@
 #include "analysis/judge/back_pressure.hpp"
 #include "analysis/judge/cause.hpp"
 #include "analysis/judge/excess.hpp"
+#include "analysis/judge/heavy_keys.hpp"
 #include "analysis/judge/machines.hpp"
 #include "analysis/judge/same_work.hpp"
 #include "analysis/judge/visits.hpp"
@@ -98,10 +99,14 @@ class WorkJudge {
     loops.reserve(stage.instances.size());
     for (const auto& [id, instance] : stage.instances) loops.push_back(looping(op, id));
     typical_looping_ = low_median(std::move(loops));
+    std::vector<Ratio> busy;
+    busy.reserve(stage.instances.size());
+    for (const auto& [id, instance] : stage.instances) busy.push_back(now_.members[id].busy);
+    stage_busy_ = low_median(std::move(busy));
     stage_on_path_ = 0;
     for (const auto& [id, instance] : stage.instances) stage_on_path_ += instance.on_path;
     Ratio explained = 0;
-    const std::optional<Means> means = stage.restless ? std::optional(Means(stage)) : std::nullopt;
+    const std::optional<Means> means = stage.restless ? std::optional(Means(now_, stage)) : std::nullopt;
     hot_ = means ? find_hot_receiver(now_, stage, *means) : std::nullopt;
     for (auto& [id, instance] : stage.instances) {
       const bool away = is_away(op, like, id);
@@ -308,7 +313,8 @@ class WorkJudge {
     if (!add(id, instance, contrast, sum)) return;
     sum.finding.op = op;
     sum.finding.left_tasks = contrast.displaced > 0;
-    sum.finding.unlike_work = undecided || smaller;
+    // One that was dearer from its stage's first runs may have larger inputs than its records show.
+    sum.finding.unlike_work = undecided || smaller || (stage.lessons == 0 && now_.has_past());
     sum.finding.evidence = pauses ? against(like.longest, "pause_us", instance.longest, kMicrosecond)
                                   : against(like.cost, stage.cost_measure(), instance.cost);
     if (!pauses && now_.has_past()) sum.finding.evidence.past = times(stage.usual_cost, instance.dearer.usual);
@@ -332,8 +338,12 @@ class WorkJudge {
     sum.usual += ratio(instance.busy, std::max(kOne, dearer));
     // A mean outlasts the fault.
     const bool is_over = !symptom_.is_slower() && instance.cost < times(means.cost.typical, kNotable);
-    if (dearer >= std::max(least, ratio(stage.by_chance(), leeway)) && !is_over && !hot_ && !means.has_hot_key() &&
-        add(id, instance, {.factor = dearer, .hidden = kOffPath}, sum)) {
+    // Timers make one instance slow by chance, but hardly all that share a process.
+    const bool all_have_input =
+        now_.members[id].receives && std::max(of_window(means.busy.typical), stage_busy_) >= kFlatOut;
+    const Ratio in_process = all_have_input ? ratio(means.cost_in_process(now_, id), means.cost.typical) : dearer;
+    if (std::min(dearer, in_process) >= std::max(least, ratio(stage.by_chance(), leeway)) && !is_over && !hot_ &&
+        !means.has_hot_key() && add(id, instance, {.factor = dearer, .hidden = kOffPath}, sum)) {
       sum.finding.op = op;
       sum.finding.evidence = against(means.cost, stage.cost_measure(), mean.cost());
     }
@@ -341,8 +351,9 @@ class WorkJudge {
     const Ratio first = instance.fuller.first >= Means::kBeyondChance ? instance.fuller.first : kOne;
     const Contrast load{.factor = more, .bias{more, first}, .part = kOne - ratio(1, std::ssize(means.load.values))};
     // A hot key leaves its like time to spare, or blocks its senders. Otherwise one that takes more is only quicker.
-    const bool is_only_quicker = !hot_ && now_.members[id].receives && of_window(means.busy.typical) >= kFlatOut;
-    if (more < least || is_only_quicker || !add(id, instance, load, more_[id])) return;
+    const bool is_only_quicker = !hot_ && all_have_input;
+    if (more < least || is_only_quicker || has_only_light_keys(now_, op, id) || !add(id, instance, load, more_[id]))
+      return;
     Finding& finding = more_[id].finding;
     describe_load(op, stage, means.load, mean.load, finding);
     if (!hot_ || taken >= least) return;
@@ -477,7 +488,7 @@ class WorkJudge {
     }
   }
 
-  // A worker's costs say more only if they show a far greater slowness than its machine accounts for.
+  // A worker's costs say more only if they show a far greater slowness than a mild loss accounts for.
   void add_machine_losses(WorkExcess& excess) const {
     const std::vector<Ratio> shares = now_.path.worker_shares(now_.members.size());
     std::set<int> skewed;  // processes
@@ -492,11 +503,11 @@ class WorkJudge {
       const bool is_by_load =
           loss.own_rival && (!symptom_.is_slower() || skewed.contains(now_.members[loss.worker].process));
       if (is_by_load || facts.main_use() == nullptr || now_.members[loss.worker].filling > 0 ||
-          log_of(factor) < times(worker.slowness, kExplains))
+          (factor < kLeavesTasks && log_of(factor) < times(worker.slowness, kExplains)))
         continue;
       const Nanos busy = facts.total(&WorkerSummary::busy);
       const Ratio share = share_of(loss.worker, times(kWindowLength, shares[loss.worker]), busy);
-      const Bias bias = loss.own_rival ? Bias() : now_.has_past() ? loss.bias : Bias{factor, factor};
+      const Bias bias = loss.own_rival ? Bias() : loss.bias;
       Finding& finding = worker.as_pausing(now_, 0);
       const Ratio lost = times(share, beyond(factor, kOne));
       if (2 * lost >= finding.excess || finding.is_fitful()) {
@@ -524,6 +535,7 @@ class WorkJudge {
   std::int64_t live_ = 0;
   Ratio typical_busy_ = 0;
   Ratio shared_slowness_ = 0, typical_looping_ = 0;  // of the stage in hand
+  Ratio stage_busy_ = 0;                             // likewise: its typical worker in this window
   Nanos stage_on_path_ = 0;                          // likewise
   bool like_have_time_ = false;                      // likewise
   std::optional<HotReceiver> hot_;                   // likewise

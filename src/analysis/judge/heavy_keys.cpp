@@ -107,6 +107,14 @@ std::string HeavyKeys::label(std::size_t rank) const {
   return keys.at(rank).text.empty() ? "key #" + std::to_string(rank + 1) : keys[rank].text;
 }
 
+bool has_only_light_keys(const Case& now, const std::string& op, WorkerId id) {
+  const auto number = static_cast<OpId>(std::ranges::find(now.seen.ops, op) - now.seen.ops.begin());
+  const auto counts_keys = [&](const WorkerFacts& worker) { return worker.samples.keys.contains(number); };
+  if (!counts_keys(now.seen.workers[id])) return std::ranges::any_of(now.seen.workers, counts_keys);
+  const segment::KeyCounts& counts = now.seen.workers[id].samples.keys.at(number);
+  return counts.heavy.empty() || ratio(counts.heavy.front().second, counts.records) < kLeastHeavyKey;
+}
+
 void learn_inflows(const Case& now, Past& next) {
   std::map<std::string, Inflow>& inflows = next.samples.inflows;
   std::erase_if(inflows, [&](const auto& entry) { return !next.stages.contains(entry.first); });

@@ -21,6 +21,9 @@ struct HeavyKeys {
   std::string label(std::size_t rank) const;
 };
 
+// Whether the stage's keys are counted, and none of the worker's was heavy in this window.
+bool has_only_light_keys(const Case& now, const std::string& op, WorkerId id);
+
 // Adds this window to the inflow of each keyed stage that kept up in it.
 void learn_inflows(const Case& now, Past& next);
 

@@ -1,7 +1,7 @@
 #include "analysis/judge/limit.hpp"
 
 #include "analysis/judge/cause.hpp"
-#include "analysis/judge/speeds.hpp"
+#include "analysis/judge/overruns.hpp"
 
 namespace holdup::analysis {
 namespace {
@@ -53,12 +53,15 @@ std::optional<Finding> as_narrow(const Case& now, const std::string& op, const P
       longest = std::max(longest, now.seen.running_for(worker));
   }
   for (const auto& [id, instance] : stage->second.instances) longest = std::max(longest, instance.longest);
-  if (tasks > slots / 2 - others / kWindowLength || longest < kLongTask) return std::nullopt;
+  if (tasks > slots / 2 - others / kWindowLength) return std::nullopt;
   Finding finding = whole_stage(now, op, stage->second);
   if (finding.witness.first == kNobody) return std::nullopt;
+  for (const auto& [id, instance] : stage->second.instances) {
+    if (is_taken_for_large(now, id, stage->second)) finding.pieces.emplace_back(id, kNobody);
+  }
   finding.evidence = {"tasks", tasks, slots};
   finding.members = static_cast<int>(slots);
-  finding.excess = times(finding.excess, beyond(slots, tasks));
+  finding.excess = longest < kLongTask ? 0 : times(finding.excess, beyond(slots, tasks));
   finding.slowness = log_of(ratio(slots, tasks));
   const bool was_wider = stage->second.lessons > 0 && stage->second.usual_longest < longest / 2;
   finding.fresh = finding.since_start = was_wider ? finding.excess : 0;

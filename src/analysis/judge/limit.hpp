@@ -5,8 +5,8 @@
 
 namespace holdup::analysis {
 
-// The stage whose round has so few long tasks that half of the job's workers idle, if there is one. Brings the rounds
-// in `next` up to date.
+// The stage whose round has so few tasks that half of the job's workers idle, if there is one. Only long tasks
+// give it an excess. Brings the rounds in `next` up to date.
 std::optional<Finding> find_narrow_stage(const Case& now, Past& next);
 
 // A harm with no culprit goes to the stage that has most of the path, with what has changed in that stage: it has fewer

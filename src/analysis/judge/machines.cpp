@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "analysis/judge/symptom.hpp"
+
 namespace holdup::analysis {
 namespace {
 
@@ -42,7 +44,9 @@ struct MachineTotals {
     cpu += worker.vitals.cpu_ns.value_or(0);
   }
   Ratio part() const { return std::min(kMostLost, ratio(std::reduce(lost.begin(), lost.end()), busy)); }
-  Ratio part(std::size_t cause) const { return ratio(lost[cause], busy); }
+  // The part of the time in which its threads wanted a core that they had none.
+  Ratio crowding() const { return std::min(kMostLost, ratio(lost.back(), lost.back() + cpu)); }
+  Ratio part_for(std::size_t cause) const { return ratio(lost[cause], busy); }
 };
 
 struct Process {
@@ -67,62 +71,99 @@ std::map<std::string, Process> processes_of(const Case& now) {
 }
 
 // More than half may share a fault, so it is the process that three quarters lose as much as. `all` has some.
-MachineTotals typical_of(const std::map<std::string, Process>& all) {
+MachineTotals typical_of(const std::map<std::string, Process>& all, auto measure) {
   std::vector<MachineTotals> totals;
   totals.reserve(all.size());
   for (const auto& [name, process] : all) totals.push_back(process.totals);
-  std::ranges::stable_sort(totals, {}, [](const MachineTotals& one) { return one.part(); });
+  std::ranges::stable_sort(totals, {}, measure);
   return totals[quantile_place(std::ssize(totals), percent(25))];
 }
 
 std::size_t main_cause(const MachineTotals& own, const MachineTotals& typical) {
   std::size_t most = 0;
   for (std::size_t cause = 1; cause < kMachineCauses.size(); ++cause) {
-    if (own.part(cause) - typical.part(cause) > own.part(most) - typical.part(most)) most = cause;
+    if (own.part_for(cause) - typical.part_for(cause) > own.part_for(most) - typical.part_for(most)) most = cause;
   }
   return most;
 }
+
+class MachineJudge {
+ public:
+  MachineJudge(const Case& now, const std::map<std::string, Process>& all) : now_(now), is_alone_(all.size() == 1) {
+    if (!is_alone_) others_ = typical_of(all, &MachineTotals::part);
+    // Processes that a slow one holds back have their cores to themselves.
+    typical_ = std::clamp(past_.usual_loss, others_.part(), kMostLost);
+    typical_crowding_ = std::clamp(ratio(now.before.usual_crowding, kOne + now.before.usual_crowding),
+                                   is_alone_ ? 0 : typical_of(all, &MachineTotals::crowding).crowding(), kMostLost);
+    std::vector<Nanos> cpus;
+    cpus.reserve(all.size());
+    for (const auto& [name, process] : all) cpus.push_back(process.totals.cpu);
+    typical_cpu_ = low_median(std::move(cpus));
+  }
+
+  void judge(const std::string& name, const Process& process, std::vector<MachineLoss>& losses) const {
+    const auto is_accused = [&](WorkerId id) { return now_.accuses(PieceId(id, kNobody)); };
+    const bool accused = std::ranges::any_of(process.workers, is_accused);
+    if (is_alone_ && !accused) return;
+    std::optional<MachineLoss> loss = by_losses(name, process, accused ? kNotable : kStandsOut);
+    const auto measure = loss ? &MachineTotals::part : &MachineTotals::crowding;
+    if (!loss) loss = by_crowding(process.totals, accused ? kOverdue : kLeavesTasks);
+    if (!loss) return;
+    const auto cause = std::ranges::find(kMachineCauses, loss->cause) - kMachineCauses.begin();
+    for (const WorkerId id : process.workers) {
+      MachineTotals own;
+      own.add(now_.seen.workers[id]);
+      loss->worker = id;
+      loss->part = (own.*measure)();
+      loss->cause_part = std::min(kOne, of_window(signs_of(now_.seen.workers[id].vitals)[cause]));
+      if (loss->part > loss->typical) losses.push_back(*loss);
+    }
+  }
+
+ private:
+  std::optional<MachineLoss> by_losses(const std::string& name, const Process& process, Ratio least) const {
+    const MachineTotals& own = process.totals;
+    MachineLoss loss{.part = own.part(), .typical = typical_, .cause = kMachineCauses[main_cause(own, others_)]};
+    const Ratio factor = loss.factor();
+    if (factor < least || of_window(times(own.busy, loss.part - typical_)) < kAllowance) return std::nullopt;
+    const auto known = past_.processes.find(name);
+    const auto usual = known == past_.processes.end() ? MachinePast::Process{.cpu = typical_cpu_} : known->second;
+    loss.bias = now_.has_past() ? usual.bias : Bias{factor, factor};
+    if (loss.cause != Cause::cpu_contention) return loss;
+    // A rival takes CPU time from a process that has no time to spare, and gives no more to one that has.
+    const Nanos full = never_kept_up(now_) ? times(usual.cpu, kFlatOut)
+                                           : std::max(times(usual.cpu, kNotable), times(kWindowLength, kFlatOut));
+    loss.own_rival = process.workers.size() > 1 && own.cpu >= full;
+    // Some hosts are always somewhat more crowded than others, and a process's own load comes and goes.
+    const bool is_new = !loss.own_rival && factor >= times(loss.bias.first, least);
+    return is_new || factor >= kGross ? std::optional(loss) : std::nullopt;
+  }
+
+  // Workers that are mostly blocked may be waiting for their process's other threads, such as those of a state store.
+  // Those get a core no sooner than the workers do.
+  std::optional<MachineLoss> by_crowding(const MachineTotals& own, Ratio least) const {
+    const MachineLoss loss{.part = own.crowding(), .typical = typical_crowding_, .cause = Cause::cpu_contention};
+    const bool is_slower = now_.before.harmed || now_.before.harm.evidence > 0;
+    const bool stands_out = loss.factor() >= least && of_window(own.lost.back()) >= kExplains && own.cpu < typical_cpu_;
+    return is_slower && stands_out ? std::optional(loss) : std::nullopt;
+  }
+
+  const Case& now_;
+  const MachinePast& past_ = now_.before.work.machines;
+  const bool is_alone_;
+  MachineTotals others_;
+  Ratio typical_ = 0, typical_crowding_ = 0;
+  Nanos typical_cpu_ = 0;
+};
 
 }  // namespace
 
 std::vector<MachineLoss> find_machine_losses(const Case& now) {
   const std::map<std::string, Process> all = processes_of(now);
   if (all.empty()) return {};
-  const MachinePast& past = now.before.work.machines;
-  const MachineTotals others = all.size() > 1 ? typical_of(all) : MachineTotals();
-  // Processes that a slow one holds back have their cores to themselves.
-  const Ratio typical = std::clamp(past.usual_loss, others.part(), kMostLost);
-  std::vector<Nanos> cpus;
-  cpus.reserve(all.size());
-  for (const auto& [name, process] : all) cpus.push_back(process.totals.cpu);
-  const Nanos typical_cpu = low_median(std::move(cpus));
+  const MachineJudge machines(now, all);
   std::vector<MachineLoss> losses;
-  for (const auto& [name, process] : all) {
-    const MachineTotals& own = process.totals;
-    const bool accused =
-        std::ranges::any_of(process.workers, [&](WorkerId id) { return now.accuses(PieceId(id, kNobody)); });
-    const Ratio factor = ratio(kOne - typical, kOne - own.part()), least = accused ? kNotable : kStandsOut;
-    if (factor < least || of_window(times(own.busy, own.part() - typical)) < kAllowance ||
-        (all.size() == 1 && !accused))
-      continue;
-    const std::size_t cause = main_cause(own, others);
-    const auto known = past.processes.find(name);
-    auto [bias, usual_cpu] = known == past.processes.end() ? MachinePast::Process{.cpu = typical_cpu} : known->second;
-    if (!now.has_past()) bias = {factor, factor};
-    // Some hosts are always somewhat more crowded than others.
-    if (kMachineCauses[cause] == Cause::cpu_contention && factor < std::min(kGross, times(bias.first, least))) continue;
-    // A rival takes CPU time from a process that has no time to spare, and gives no more to one that has.
-    const bool own_rival = kMachineCauses[cause] == Cause::cpu_contention && process.workers.size() > 1 &&
-                           of_window(own.cpu) >= kFlatOut &&
-                           own.cpu >= times(usual_cpu, now.keeps_up ? kNotable : kFlatOut);
-    for (const WorkerId id : process.workers) {
-      MachineTotals one;
-      one.add(now.seen.workers[id]);
-      if (one.part() <= typical) continue;
-      losses.push_back({id, one.part(), typical, bias, kMachineCauses[cause],
-                        std::min(kOne, of_window(signs_of(now.seen.workers[id].vitals)[cause])), own_rival});
-    }
-  }
+  for (const auto& [name, process] : all) machines.judge(name, process, losses);
   return losses;
 }
 
@@ -130,7 +171,7 @@ void learn_machines(const Case& now, Past& next) {
   const std::map<std::string, Process> all = processes_of(now);
   if (all.empty()) return;
   MachinePast& past = next.work.machines;
-  const Ratio typical = typical_of(all).part();
+  const Ratio typical = typical_of(all, &MachineTotals::part).part();
   past.usual_loss = now.learn(past.usual_loss, typical, past.usual_loss == 0 ? 0 : next.lessons);
   for (const auto& [name, process] : all) {
     auto& [bias, cpu] = past.processes[name];

@@ -120,12 +120,15 @@ void take_root(const Case& now, Verdict& verdict) {
        (root.op == verdict.findings.front().culprit.op && verdict.findings.front().cause != Cause::more_work &&
         now.before.harmed)))
     return;
-  // A run that has no usual length says less than a measured reason for its being long.
+  // A run with no usual length, or of a restless stage, says less than a measured reason for its being long.
+  const auto stage = verdict.next.stages.find(root.op);
+  const bool says_little = root.evidence.typical == 0 || (stage != verdict.next.stages.end() && stage->second.restless);
   const auto is_the_reason = [&](const Track& track) {
     const Finding& known = track.finding();
-    return track.accused && known.op == root.op && (known.by_signs || known.evidence.measure == "tasks");
+    return track.accused && (known.op == root.op || !is_standing(known)) &&
+           (known.by_signs || known.evidence.measure == "tasks");
   };
-  if (may_be_slow && root.evidence.typical == 0 && std::ranges::any_of(verdict.next.tracks, is_the_reason)) return;
+  if (may_be_slow && says_little && std::ranges::any_of(verdict.next.tracks, is_the_reason)) return;
   for (Finding& finding : roots) find_cause(now, finding);
   verdict.findings = std::move(roots);
   verdict.second.reset();

@@ -146,10 +146,12 @@ void take_means(const Case& now, Stage& stage) {
     }
   }
   if (!stage.restless) return;
-  const std::int64_t twofold = times(std::max(Means(stage).cost.typical, Like(stage).cost.typical), kOverdue);
+  const std::int64_t twofold = times(std::max(Means(now, stage).cost.typical, Like(stage).cost.typical), kOverdue);
   for (auto& [id, instance] : stage.instances) {
     const bool lags = instance.cost >= twofold && of_window(instance.busy) >= kAlike;
-    if (instance.mean) instance.mean->lags = lags ? std::min(instance.mean->lags, kLearning) + 1 : 0;
+    // One run that stalls is not many slow ones.
+    if (instance.mean && (!lags || now.seen.workers[id].longest_run() > 0))
+      instance.mean->lags = lags ? std::min(instance.mean->lags, kLearning) + 1 : 0;
   }
 }
 
@@ -262,8 +264,14 @@ Like::Like(const Stage& stage)
   cost.limit = std::max(cost.limit, times(cost.typical, stage.by_chance()));
 }
 
-Means::Means(const Stage& stage)
-    : cost(each_mean(stage, &Mean::cost)), load(each_mean(stage, &Mean::load)), busy(each_mean(stage, &Mean::busy)) {}
+Means::Means(const Case& now, const Stage& stage)
+    : cost(each_mean(stage, &Mean::cost)), load(each_mean(stage, &Mean::load)), busy(each_mean(stage, &Mean::busy)) {
+  for (const auto& [id, instance] : stage.instances) {
+    if (!instance.mean || now.members[id].process == kNobody) continue;
+    Mean& sum = processes[now.members[id].process];
+    sum = {sum.busy + instance.mean->busy, bounded(sum.load + instance.mean->load)};
+  }
+}
 
 void measure_speeds(const Case& now, std::map<std::string, Stage>& stages) {
   const Observation& seen = now.seen;
@@ -293,7 +301,7 @@ void measure_speeds(const Case& now, std::map<std::string, Stage>& stages) {
       stage.unseen = 0;
       if (use.done_records > 0 && !stage.counts_records)
         stage = {.counts_records = true, .from_start = stage.from_start};
-      stage.from_start = stage.lessons == 0 && (stage.from_start || now.before.lessons < kLeastPast);
+      stage.from_start = stage.lessons == 0 && (stage.from_start || now.before.lessons <= kRateSteps);
       if (stage.lessons == 0) stage.usual_busy = now.before.unlisted_busy;
       if (use.done_runs > use.woken_runs) named[use.op] = true;
     }

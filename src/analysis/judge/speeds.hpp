@@ -44,11 +44,18 @@ struct Means {
   // Even those differ by chance, up to this factor.
   static constexpr Ratio kBeyondChance = times(kMarked, kMarked);
 
-  explicit Means(const Stage& stage);
+  Means(const Case& now, const Stage& stage);
 
   bool has_hot_key() const { return quantile(load.values, kOne) >= times(load.typical, kBeyondChance); }
 
+  // Of all the instances in that worker's process together.
+  std::int64_t cost_in_process(const Case& now, WorkerId id) const {
+    const auto sum = processes.find(now.members[id].process);
+    return sum == processes.end() ? kMaxAmount : sum->second.cost();
+  }
+
   Norm cost, load, busy;
+  std::map<int, Mean> processes;
 };
 
 // Brings `stages` up to this window. A run that has not ended counts once it is longer than any before it.

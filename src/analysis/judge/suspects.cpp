@@ -159,14 +159,39 @@ void excuse_displaced_work(const Past& next, WorkExcess& work) {
 
 // The few workers that get such a stage's tasks have more work, and longer runs, for no other reason.
 void put_down_to_few_tasks(Finding narrow, WorkExcess& work) {
-  for (const Finding& stage : work.stages) {
-    if (stage.op == narrow.op && stage.evidence.measure == "run_us") narrow.pieces = stage.pieces;
-  }
   std::erase_if(work.more, [&](const Finding& more) { return more.op == narrow.op; });
   std::erase_if(work.stages, [&](const Finding& stage) {
     return stage.op == narrow.op && !stage.evidence.measure.starts_with("ns_");
   });
   work.stages.push_back(std::move(narrow));
+}
+
+// Stages share their machines' cores. So one whose records take far more of those slows the others, whose workers then
+// wait for a core, and the path need not lead through it.
+void credit_rival_stage(const Case& now, std::vector<Finding>& stages) {
+  const auto signs = [&](const Finding& stage) -> const segment::Vitals& {
+    return now.seen.workers.at(stage.witness.first).vitals;
+  };
+  const auto slowness = [&](const Finding& stage) {
+    const bool computes =
+        stage.evidence.measure == "ns_per_record" && of_window(signs(stage).cpu_ns.value_or(0)) >= kAllowance;
+    return computes && !is_standing(stage) ? stage.slowness : 0;
+  };
+  const auto rival = std::ranges::max_element(stages, {}, slowness);
+  if (rival == stages.end() || slowness(*rival) < log_of(kOverdue)) return;
+  const auto shares_cores = [&](const Finding& stage) {
+    return std::ranges::any_of(now.before.stages.at(rival->op).instances, [&](const auto& instance) {
+      return now.share_a_machine({instance.first, kNobody}, stage.witness);
+    });
+  };
+  for (Finding& stage : stages) {
+    if (stage.op == rival->op || stage.fresh == 0 || 2 * stage.slowness > rival->slowness ||
+        !now.before.stages.contains(rival->op) || of_window(signs(stage).run_queue_ns.value_or(0)) < kExplains ||
+        !shares_cores(stage))
+      continue;
+    for (const auto field : {&Finding::excess, &Finding::fresh, &Finding::since_start, &Finding::off_path})
+      (*rival).*field = std::min(kOne, (*rival).*field + std::exchange(stage.*field, 0));
+  }
 }
 
 // A call wakes a thread at each end, and machines have spells in which that is slow. What outlasts a spell is a fault,
@@ -180,6 +205,8 @@ void excuse_slow_wake_ups(const Case& now, const Symptom& symptom, std::vector<F
   int& windows = next.work.slow_wake_ups;
   const bool goes_on = (symptom.within_a_wake_up || windows >= kLasting) && std::ranges::any_of(suspects, matters);
   windows = goes_on ? std::min(windows, 2 * kLasting) + 1 : std::max(windows, 1) - 1;
+  // A fault that has been over for some steps did not just have a break.
+  if (now.before.incident.calm == kTrustAfter) windows = 0;
   std::erase_if(suspects, [&](const Finding& suspect) {
     return symptom.within_a_wake_up && may_be_one(suspect) && !now.accuses(suspect.culprit);
   });
@@ -195,6 +222,7 @@ std::vector<Finding> find_suspects(const Case& now, const Symptom& symptom, Past
   excuse_displaced_work(next, work);
   if (std::optional<Finding> narrow = find_narrow_stage(now, next); narrow)
     put_down_to_few_tasks(std::move(*narrow), work);
+  credit_rival_stage(now, work.stages);
   std::vector<Finding> suspects = explain(now, work.dearer);
   for (Finding& slow : suspects) slow.unlike_work |= may_be_unlike_work(now, slow, next.stages);
   if (now.has_past()) pool_standing(suspects);
