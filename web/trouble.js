@@ -54,7 +54,7 @@ const ago = (window, now) => `${duration(Math.max(Math.round(now - window - 1), 
 // Since when the workers of a job that did not end have been silent, if they are.
 export const silence = ({job, now}) => job.silent && job.last_heard &&
   `Its workers went silent without ending at ${zoned(job.last_heard + 1)}, ${ago(job.last_heard, now)}. ` +
-  "It crashed, hangs or is cut off.";
+  (job.refused ?? `It ${job.vanished ? "was stopped, " : ""}crashed, hangs or is cut off.`);
 
 function overdueTrouble({job, now}) {
   if (job.starting) return {...trouble("Starting", "The job has just begun, and has no report yet"), tone: "plain"};

@@ -9,7 +9,7 @@ import subprocess
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
-from local_cluster import ROOT
+from local_cluster import ROOT, descendants
 
 PLUGIN = ROOT / "build/holdup-spark.jar"
 JOBS = ROOT / "build/spark/jobs.jar"
@@ -19,15 +19,6 @@ THREE_EXECUTORS = "local-cluster[3,1,1024]"
 def find_spark(version: str | None = None) -> Path:
     command = [str(ROOT / "adapters/spark/find-spark"), *([version] if version else [])]
     return Path(subprocess.check_output(command, text=True).strip())
-
-
-def descendants(pid: int) -> list[int]:
-    found = []
-    for children in Path(f"/proc/{pid}/task").glob("*/children"):
-        with contextlib.suppress(OSError):
-            for child in map(int, children.read_text().split()):
-                found += [child, *descendants(child)]
-    return found
 
 
 class Spark:

@@ -9,7 +9,7 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
-from local_cluster import ROOT, Cluster, Json, free_ports, wait_for
+from local_cluster import ROOT, Cluster, Json, descendants, free_ports, wait_for
 
 TRAIN = Path(__file__).with_name("train.py")
 ADAPTER = ["-m", "holdup.torch"]
@@ -80,9 +80,9 @@ class Torchrun:
 
     def _ranks(self) -> dict[int, int]:
         found = {}
-        for child in subprocess.run(["pgrep", "-P", str(self.process.pid)], capture_output=True).stdout.split():
+        for child in descendants(self.process.pid):
             with contextlib.suppress(OSError):
-                for variable in Path(f"/proc/{int(child)}/environ").read_bytes().split(b"\0"):
+                for variable in Path(f"/proc/{child}/environ").read_bytes().split(b"\0"):
                     if variable.startswith(b"RANK="):
-                        found[int(variable[5:])] = int(child)
+                        found.setdefault(int(variable[5:]), child)
         return found

@@ -47,6 +47,15 @@ groups:
           summary: "{{ $labels.job_name }} keeps up with its input, but a stage is slower than it used to be"
           description: "holdup why names the stage. If that is as intended, run holdup accept."
 
+      - alert: HoldupJobVanished
+        expr: max by (job, job_name) (holdup_vanished) == 1
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.job_name }} has gone silent, and nobody has said how it ended"
+          description: "It may have been stopped on purpose. holdup why says more. Start it with holdup run to tell a stop from a crash."
+
       - alert: HoldupMissingWorkers
         expr: max by (job, job_name) (holdup_missing_workers) > 0
         for: 2m

@@ -128,6 +128,22 @@ tests:
               summary: fraud lacks the events of 2 of its workers
               description: Its reports are partial, and may miss a culprit. holdup why lists the workers.
 
+  - name: a job that has vanished warns and does not page
+    interval: 1m
+    input_series:
+      - {series: 'holdup_vanished{instance="a",job_name="fraud"}', values: 0 1 1 1}
+      - {series: 'holdup_harmed_seconds{instance="a",job_name="fraud"}', values: 0 0 0 0}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: HoldupJobVanished}
+      - {eval_time: 3m, alertname: HoldupPersistentCulprit}
+      - eval_time: 3m
+        alertname: HoldupJobVanished
+        exp_alerts:
+          - exp_labels: {severity: warning, job_name: fraud}
+            exp_annotations:
+              summary: fraud has gone silent, and nobody has said how it ended
+              description: It may have been stopped on purpose. holdup why says more. Start it with holdup run to tell a stop from a crash.
+
   - name: lag alerts when every peer is behind, and not when one is cut off
     interval: 1m
     input_series:

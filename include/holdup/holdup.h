@@ -70,6 +70,10 @@ HOLDUP_API void holdup_read_counters(holdup_job* job, holdup_counters* counters)
 /* Why events are not being acknowledged, in words; empty when they are. Writes and returns as snprintf does. */
 HOLDUP_API size_t holdup_problem(holdup_job* job, char* text, size_t size);
 
+/* Says that this process should be running until it says otherwise, so its job pages if it vanishes with no word. For
+ * a process that closes the job at any stop on purpose. `holdup run` and HOLDUP_SHOULD_RUN=1 say so too. */
+HOLDUP_API void holdup_should_run(holdup_job* job);
+
 /* The handle for the name of an operator, or of an outside system. This takes a lock: call it once a name.
  * Past 4,096 names it returns HOLDUP_NO_OP, and says so once on standard error. */
 HOLDUP_API holdup_op holdup_operator(holdup_job* job, const char* name);

@@ -134,6 +134,8 @@ class Job {
   }
   Job(const char* name, std::uint32_t workers) : Job(options_for(name, workers)) {}
 
+  void should_run() { holdup_should_run(get()); }
+
   Operator op(const char* name) { return holdup_operator(get(), name); }
   Worker worker(std::uint32_t number, const char* name = nullptr, const char* process = nullptr,
                 const char* host = nullptr) {

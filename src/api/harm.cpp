@@ -20,13 +20,13 @@ bool HarmClock::add(const Summary& report) {
   }
   window_ = report.window;
   generation_ = report.generation;
-  was_down_ = report.is_silent || report.has_failed();
+  was_down_ = (report.is_silent && !report.has_vanished) || report.has_failed();
   was_restarting_ = is_restarting;
 
   if (is_harmed) {
     add_harmed(1);
   } else if ((report.kind != "unknown" && !report.health.may_be_routine) || report.health.state == "fine" ||
-             report.is_terminated) {
+             report.is_terminated || report.has_vanished) {
     add_good(1);
   }
   return is_harmed;

@@ -11,7 +11,7 @@ class HarmClock {
  public:
   // A spell ends after this many good windows in a row, or once under a fifth of its windows were harmed.
   static constexpr WindowId kRecoveryWindows = 30;
-  // A job that failed, or vanished without ending, counts as down for this long, and is then forgotten.
+  // A job that failed, or fell silent though it should be running, counts as down for this long, and is then forgotten.
   static constexpr WindowId kDownWindows = 600;
 
   // In window order; a report that it has passed is not counted again. Returns whether the job was harmed in it.

@@ -36,12 +36,23 @@ void add_answer(Json& job, const IncidentLog& history) {
               {"complete", latest.complete},
               {"missing", latest.missing},
               {"silent", latest.is_silent},
+              {"vanished", latest.has_vanished},
               {"failed", latest.has_failed()},
               {"ended", latest.is_terminated}});
   if (history.last_heard() != 0) job["last_heard"] = history.last_heard();
   if (!latest.health.state.empty()) job["health"] = latest.health.state;
   if (!is_finding(latest.kind)) return;
   job.update({{"culprit", latest.culprit}, {"standing", !latest.has_fault()}, {"confirmed", !latest.is_lead}});
+}
+
+// Anyone may call under a job's name, so this is told only of a job that lacks events.
+void add_refusal(Json& job, const std::string& name, const peer::Status& status) {
+  const auto named = status.refused_jobs.find(name), unnamed = status.refused_jobs.find("");
+  if (named != status.refused_jobs.end() && (!job.value("complete", true) || job.at("overdue"))) {
+    job["refused"] = "The cluster refuses a process of this job " + named->second + ".";
+  } else if (unnamed != status.refused_jobs.end() && job.value("vanished", false)) {
+    job["refused"] = "The cluster refuses a caller, which may be this job, " + unnamed->second + ".";
+  }
 }
 
 }  // namespace
@@ -123,6 +134,7 @@ Entries own_entries(const Call& call, const JobFilter& wanted) {
                 {"waiting_for_workers", state.waiting_for_workers},
                 {"waiting_for_peers", state.waiting_for_peers}});
   }
+  for (auto& [name, job] : jobs) add_refusal(job, name, call.status);
   return jobs;
 }
 

@@ -183,6 +183,8 @@ void add_job(Exposition& out, const Call& call, const store::ReportStore::Range&
       const Nanos idle_until = is_running ? window_start(state->reported_through() + 1) : status.time;
       out.gauge("harmed_seconds", "For how long the job has been harmed in its present spell of trouble, or 0.",
                 history.harm().seconds(idle_until, goes_on), {{"job_name", range.job}});
+      out.gauge("vanished", "1 if the job has gone silent, and nothing says that it failed or should be running.",
+                history.latest().has_vanished, {{"job_name", range.job}});
       out.gauge("silent", "1 if every worker has gone silent without ending.", history.latest().is_silent,
                 {{"job_name", range.job}});
     }

@@ -118,6 +118,7 @@ Summary summarize(const std::string& report) {
   const std::optional<bool> terminated = terminated_if_down(root);
   summary.is_silent = summary.events == 0 && terminated == false;
   summary.is_terminated = terminated == true && summary.kind != "restarting";
+  summary.has_vanished = summary.is_silent && root["vanished"].is_bool() && summary.kind != "restarting";
   for (const simdjson::dom::element activity : root["path"].get_array()) {
     const auto* kind = std::find(kPathKinds.begin(), kPathKinds.end() - 1, activity["kind"].get_string().value());
     summary.shares[kind - kPathKinds.begin()] += static_cast<float>(activity["share"].get_double());

@@ -64,7 +64,8 @@ struct Summary {
 
   Health health;
   bool is_silent = false;      // nothing came from any worker, and they have not all ended
-  bool is_terminated = false;  // the job was stopped on purpose: all that have not ended got SIGTERM
+  bool is_terminated = false;  // the job was stopped on purpose: all that have not ended were told to stop
+  bool has_vanished = false;   // it is silent, and nothing says that it failed or should be running
   // For a finding of engine 4 or later.
   std::string incident;
   bool standing = false;
@@ -85,8 +86,9 @@ struct Summary {
   // Whether the job has lost time in this window. A finding counts only where the report's health cannot say. A job
   // that keeps up though a whole stage has become dearer, as after a deploy, is not harmed.
   bool is_harmed() const {
-    if (health.loses_checkpoints && !is_terminated) return true;
-    if (is_terminated || health.may_be_routine || (health.keeps_up && kind == "slow_operator")) return false;
+    if (is_terminated || has_vanished) return false;
+    if (health.loses_checkpoints) return true;
+    if (health.may_be_routine || (health.keeps_up && kind == "slow_operator")) return false;
     return health.is_bad() || is_silent || kind == "restarting" || (health.state != "fine" && has_fault() && !is_lead);
   }
   // Whether the job is down after a failure.
@@ -94,7 +96,7 @@ struct Summary {
 
   MSGPACK_DEFINE(window, generation, workers, missing, events, complete, shares, kind, share, culprit, verdict, health,
                  is_silent, incident, standing, excess, lost_ms, second, restart_helps, tells_of_missed, is_lead,
-                 is_terminated, job_version, change)
+                 is_terminated, job_version, change, has_vanished)
 };
 
 // Throws if `report` is not one.

@@ -117,6 +117,7 @@ Attendance take(const cluster::SourceTable& table, const FencedWindow& fenced) {
   name_version(call);
   list_lives(call);
   list_owed(call);
+  note_vanishing(call);
   finish(call);
   return std::move(call.result);
 }

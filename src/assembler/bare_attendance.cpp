@@ -42,11 +42,11 @@ class BareRollCall {
   cluster::SourceTable& table() { return result_.table; }
 
   void hear(const Statement& statement) {
+    if (statement.kind == Statement::Kind::refusal) return;
     heard_.insert(statement.source);
     for (const wire::Life& life : statement.lives) {
       listed_.insert(life.worker);
-      if (known_.contains(statement.source) || statement.kind == Statement::Kind::stop ||
-          statement.unacknowledged_from >= fenced_.window)
+      if (known_.contains(statement.source) || !statement.is_own() || statement.unacknowledged_from >= fenced_.window)
         continue;
       missed_.insert(life.worker);
       WindowId& from = result_.spec.missed_from;
@@ -91,8 +91,7 @@ class BareRollCall {
   }
 
   void note_newcomer(const Statement& statement) {
-    if (statement.kind == Statement::Kind::stop || table().departed.contains(statement.source) ||
-        !known_.insert(statement.source).second)
+    if (!statement.is_own() || table().departed.contains(statement.source) || !known_.insert(statement.source).second)
       return;
     std::set<WorkerId> workers;
     for (const wire::Life& life : statement.lives) workers.insert(life.worker);

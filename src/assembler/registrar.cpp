@@ -64,6 +64,7 @@ bool is_full(const cluster::Job* job, const wire::Statement& statement) {
 
 Registrar::Registrar(cluster::Context& context) : context_(context) {
   context.router.on<wire::Hello>([this](wire::Hello request) { return hello(std::move(request)); });
+  context.router.on<wire::Introduction>([this](wire::Introduction caller) { return note_refusal(std::move(caller)); });
 }
 
 wire::Task<wire::Hello::Reply> Registrar::hello(wire::Hello request) {
@@ -81,7 +82,7 @@ wire::Task<wire::Hello::Reply> Registrar::hello(wire::Hello request) {
   } catch (const Error& error) {
     co_return wire::Hello::Reply{.status = HelloStatus::refused, .reason = error.what()};
   }
-  if (filing.statement.kind == wire::Statement::Kind::stop) {
+  if (!filing.statement.is_own()) {
     if (!context_.mirror.fresh()) co_return defer("the cluster is not ready");
     if (!is_running(context_.ledger().job(filing.job))) co_return wire::Hello::Reply{.status = HelloStatus::filed};
     co_return co_await file(filing);
@@ -92,6 +93,22 @@ wire::Task<wire::Hello::Reply> Registrar::hello(wire::Hello request) {
   std::string reason = co_await open(filing);
   if (!reason.empty()) co_return defer(std::move(reason));
   co_return co_await file(filing);
+}
+
+wire::Task<wire::Introduction::Reply> Registrar::note_refusal(wire::Introduction caller) {
+  const cluster::Job* job = context_.ledger().job(caller.job);
+  const WindowId now = context_.open_window();
+  if (!is_running(job) || now == 0) co_return {};
+  const cluster::Run& run = job->table->current();
+  if (!run.sources.contains(caller.source) || !run.sources.at(caller.source).should_run) co_return {};
+  const wire::Statement refusal{.kind = wire::Statement::Kind::refusal,
+                                .source = caller.source,
+                                .launch = run.launch,
+                                .window = now,
+                                .deadline = now + wire::kHelloWindows};
+  const Filing filing{caller.job, segment::enclose(now, pack(refusal)), refusal, context_.loop.now() + kPersistFor};
+  co_await file(filing);
+  co_return {};
 }
 
 std::string Registrar::obstacle(const Filing& filing) const {

@@ -1,7 +1,7 @@
 // Files sources' hellos. It opens the job if need be (opening.hpp), and then puts the hello to the holders of the first
 // window that two of them still take, just as a source puts a segment. So the fence orders a hello with everything else
-// in its window, and the ledger is written only when a job opens. It files a launcher's stop in the same way, but
-// opens no job for that.
+// in its window, and the ledger is written only when a job opens. It files a launcher's stop and this peer's
+// refusal of a source in the same way, but opens no job for those.
 #pragma once
 
 #include <map>
@@ -30,6 +30,7 @@ class Registrar {
   };
 
   wire::Task<wire::Hello::Reply> hello(wire::Hello request);
+  wire::Task<wire::Introduction::Reply> note_refusal(wire::Introduction caller);
   // Why the cluster cannot take the source now; empty if it can.
   std::string obstacle(const Filing& filing) const;
   // Returns why the job is not open for the hello, or nothing.

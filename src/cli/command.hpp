@@ -18,6 +18,8 @@ struct Command {
 
   Command(const char* name, const char* summary, Setup setup);
   static std::vector<const Command*>& all();
+  // The program's own, as they were given.
+  static inline std::vector<std::string> arguments;
 
   const char* name;
   const char* summary;

@@ -22,6 +22,7 @@ std::vector<const Command*>& Command::all() {
 
 int main(int argc, char** argv) {
   using holdup::cli::Command;
+  Command::arguments.assign(argv, argv + argc);
   CLI::App app("Tells which worker, operator or message is holding up a running dataflow job.", "holdup");
   app.set_version_flag("--version", HOLDUP_VERSION);
   app.require_subcommand(1);

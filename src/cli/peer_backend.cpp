@@ -18,6 +18,7 @@ constexpr Nanos kNewsArrivesWithin = 2 * kSecond;
 constexpr Nanos kReviewMembersEvery = 500 * kMillisecond, kRetryMembersAfter = 5 * kSecond;
 constexpr Nanos kStaleAfter = 2 * kSecond;
 constexpr Nanos kShowStrangersFor = 600 * kSecond;
+constexpr Nanos kRefusedJobsCallWithin = 20 * kSecond;
 // A refused job tries again for as long as it runs, from each of its hosts.
 constexpr Nanos kLogStrangersEvery = 60 * kSecond;
 constexpr std::size_t kMaxLoggedStrangers = 20;
@@ -104,6 +105,10 @@ void PeerBackend::add_refusals(peer::Status& status) {
         logged_strangers_.insert(sentence).second) {
       spdlog::warn("refused {}", sentence);
     }
+  }
+  for (const auto& [job, caller] : refused.jobs) {
+    if (loop_.now() - caller.last_at < kRefusedJobsCallWithin)
+      status.refused_jobs[job] = fmt::format("at {}, because {}", caller.host, caller.reason);
   }
   if (loop_.now() >= strangers_forgotten_at_ + kLogStrangersEvery) {
     strangers_forgotten_at_ = loop_.now();

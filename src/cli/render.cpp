@@ -177,9 +177,11 @@ std::string section(const Terminal& terminal, std::string_view title, const std:
 bool has_vanished(const Json& job) { return job.value("silent", false) && job.contains("last_heard"); }
 
 std::string silence(const Json& job, Nanos now) {
-  return fmt::format("Its workers went silent without ending at {}, {} ago: it crashed, hangs or is cut off.",
+  if (job.contains("refused")) return "Its events are refused, so it may well be running.";
+  return fmt::format("Its workers went silent without ending at {}, {} ago: it {}crashed, hangs or is cut off.",
                      api::utc(job.at("last_heard").get<WindowId>() + 1),
-                     format_duration(api::report_age(job.at("last_heard"), now)));
+                     format_duration(api::report_age(job.at("last_heard"), now)),
+                     job.value("vanished", false) ? "was stopped, " : "");
 }
 
 std::string gain_of(const Json& verdict) {

@@ -139,6 +139,10 @@ Answer run(const Options& options) {
   const Json job = Cluster::choose_job(jobs, options.job);
   const Nanos now = cluster_time(jobs);
   const bool is_cut_off = tell_if_cut_off(jobs, job, options.range.windows(now, job));
+  if (job.contains("refused")) {
+    warn(options,
+         [&](const Terminal& terminal) { return terminal.paragraph(Style::warning, job.value("refused", "")) + '\n'; });
+  }
   if (!options.range.given()) return answer_now(options, cluster, job, now);
   const Answer answer = answer_range(options, cluster, job, now);
   return is_cut_off && answer == Answer::all_clear ? Answer::cannot_tell : answer;

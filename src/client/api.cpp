@@ -128,6 +128,10 @@ size_t holdup_problem(holdup_job* job, char* text, size_t size) {
   return problem.size();
 }
 
+void holdup_should_run(holdup_job* job) {
+  if (job != nullptr) from(job)->should_run();
+}
+
 holdup_op holdup_operator(holdup_job* job, const char* name) {
   return with_job(job, [&](Job& open) { return open.add_operator(name); });
 }

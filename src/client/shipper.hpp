@@ -21,6 +21,7 @@ class Shipper {
     Courier::Options courier;  // a budget of 0 follows the number of open workers
     Nanos paced_from = 0;
     std::function<void(const segment::Header&)> on_acknowledged;  // if there is one, it does the counting
+    std::function<void(Sources&)> after_round;                    // may be empty
   };
   struct Finish {
     Nanos asked_at = 0;                              // by the roster's clock
@@ -39,8 +40,8 @@ class Shipper {
   // Whether the cluster knows of this handle, and so can tell that its events are missing.
   bool was_heard() const { return courier_.stream() != 0; }
   const Sources& sources() const { return courier_.sources(); }
-  // Those that still stand.
-  std::vector<wire::Life> ends_in_doubt() const;
+  // The latest of each worker, of those that are over.
+  std::vector<wire::Life> last_lives(bool only_in_doubt) const;
 
  private:
   // A worker's latest life, once it is over.

@@ -35,11 +35,12 @@ struct Source {
   WindowId resumes_with = 0;         // as its hellos say; 0 once that window has come
   std::set<WorkerId> unstated;       // those of its workers that are known only from their segments
   wire::Whereabouts whereabouts;
-  Nanos died_by = 0;  // if another source has seen that its process has exited
+  Nanos died_by = 0;        // if another source has seen that its process has exited
+  bool should_run = false;  // as it last stated, unless that has lapsed
 
   bool operator==(const Source&) const = default;
   MSGPACK_DEFINE(began, process, workers, heard_until, silent_windows, member, set_aside, version, resumes_with,
-                 unstated, whereabouts, died_by)
+                 unstated, whereabouts, died_by, should_run)
 };
 
 struct LatestLife {
@@ -109,7 +110,8 @@ struct Run {
   Vouches vouches;
   bool coordinated = false;  // in the last window
   std::optional<wire::Untracked> untracked;
-  Presences leavers;  // that have said goodbye since all the run's sources were last active
+  Presences leavers;        // that have said goodbye since all the run's sources were last active
+  bool should_run = false;  // any of its sources should, or should have when one was last heard
 
   Handle handle_of(SourceId id) const { return {id, sources.contains(id) ? sources.at(id).began : 0}; }
   // That it declared, or that are running if it is elastic.
@@ -122,7 +124,7 @@ struct Run {
     return std::ranges::any_of(lives, [](const auto& entry) { return entry.second.is_lost(); });
   }
   bool operator==(const Run&) const = default;
-  MSGPACK_DEFINE(launch, began, sources, lives, broken_at, vouches, coordinated, untracked, leavers)
+  MSGPACK_DEFINE(launch, began, sources, lives, broken_at, vouches, coordinated, untracked, leavers, should_run)
 };
 
 struct SourceTable {

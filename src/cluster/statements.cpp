@@ -29,13 +29,13 @@ wire::Statement read_statement(std::string_view packed) {
   }
   require_stated(statement.version.size() <= kMaxVersionBytes && segment::is_clean_name(statement.version),
                  "its version is too long, or is not UTF-8");
-  require_stated(statement.kind <= Kind::stop && statement.source != 0, "it has no kind or no source");
+  require_stated(statement.kind <= Kind::refusal && statement.source != 0, "it has no kind or no source");
   require_stated(statement.window > 0 && statement.window < kLastStatedWindow, "its window is out of range");
   require_stated(statement.stopped_at >= 0 && window_at(statement.stopped_at) < kLastStatedWindow,
                  "its stop is out of range");
   statement.unacknowledged_from = std::clamp<WindowId>(statement.unacknowledged_from, 1, statement.window);
   statement.resumes_with = std::min(statement.resumes_with, statement.deadline);
-  require_stated((!statement.lives.empty() || statement.kind == Kind::stop) &&
+  require_stated((!statement.lives.empty() || !statement.is_own()) &&
                      statement.lives.size() <= (launch.is_elastic() ? wire::kMaxStatedLives : launch.workers),
                  "it has no lives, or too many");
   for (const wire::Life& life : statement.lives) {

@@ -17,7 +17,7 @@ constexpr std::size_t kHindsightVouches = kMaxWorkers / 4;
 void Filed::add(WindowId window, const Blob& envelope, const wire::Statement& statement) {
   const Blob copy{std::string(envelope.view())};  // or it would keep the segments of its request in memory
   if (!envelopes.emplace(segment::peek(copy.view()).key, copy).second) return;
-  if (statement.kind == wire::Statement::Kind::stop) return;  // which shows nobody to be there
+  if (!statement.is_own()) return;
   (statement.closes(window) && !statement.provisional ? closed : greeted).insert(statement.source);
   const auto has_ended = [](const wire::Life& life) { return life.state == wire::LifeState::ended; };
   if (statement.kind == wire::Statement::Kind::goodbye && std::ranges::all_of(statement.lives, has_ended)) {

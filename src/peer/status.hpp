@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -80,8 +81,9 @@ struct Status {
   std::uint64_t lineup = 0;  // rises whenever a peer comes, goes, restarts or changes its duty
   std::string ledger_state;
   std::vector<PeerState> peers;
-  std::vector<JobState> jobs;         // by name
-  std::vector<std::string> refusals;  // who has lately been turned away, and why, in words
+  std::vector<JobState> jobs;                       // by name
+  std::vector<std::string> refusals;                // who has lately been turned away, and why, in words
+  std::map<std::string, std::string> refused_jobs;  // likewise, by the name that the caller gave, if any
   std::uint64_t segment_bytes = 0, segment_budget_bytes = 0;
   std::uint64_t report_bytes = 0, report_budget_bytes = 0;
   std::uint64_t written_bytes_per_day = 0;  // at the last minute's pace

@@ -52,7 +52,8 @@ class Dialer::Line final : public Connection {
 
   // A look-up is never abandoned, so a slow resolver costs one thread for each address, and still gets through.
   void dial() try {
-    send(kGreetingId, {kGreetingType, dialer_.token_, {Blob(address_), Blob(dialer_.protocol_)}});
+    send(kGreetingId,
+         {kGreetingType, dialer_.token_, {Blob(address_), Blob(dialer_.protocol_), Blob(dialer_.introduction)}});
     const Endpoint target = endpoint(address_);
     std::error_code is_name;
     asio::ip::make_address(target.host, is_name);

@@ -18,6 +18,7 @@ class Dialer {
   void call(const Address& to, Frame request, Nanos timeout, Network::Respond respond);
 
   std::function<void(const std::string&)> on_distrust;  // as in Runtime
+  std::string introduction;                             // likewise
 
  private:
   class Line;

@@ -9,8 +9,8 @@
 //
 // The side that connected sends requests, and the other answers each with a frame of the same id, in any order. The
 // first request, id 0, is the greeting: its head is the caller's token, and its blobs are the address that it dialled
-// and its protocol. The answer's head is the peer's own address, and its blob the same protocol. Nothing else is sent
-// until the greeting is answered.
+// and its protocol, and a source's Introduction. The answer's head is the peer's own address, and its blob the same
+// protocol. Nothing else is sent until the greeting is answered.
 #pragma once
 
 #include <array>

@@ -5,6 +5,8 @@
 #include "base/error.hpp"
 #include "base/limits.hpp"
 #include "wire/connection.hpp"
+#include "wire/rpc.hpp"
+#include "wire/source_protocol.hpp"
 
 namespace holdup::wire {
 namespace {
@@ -13,11 +15,11 @@ constexpr std::size_t kSessionBytes = 3 * kMaxFrameBytes;  // of the pools, and 
 constexpr std::size_t kSmallRequestBytes = 16 * kKiB;
 constexpr std::size_t kReservedPart = 16;  // one in this many of a pool's bytes is for small requests
 constexpr std::size_t kRequestOverheadBytes = 2 * kKiB;
-constexpr std::size_t kMaxGreetingBytes = kKiB;
+constexpr std::size_t kMaxGreetingBytes = kKiB + kMaxNameBytes;
 constexpr std::size_t kMaxSourceHeadBytes = 64 * kKiB;
 constexpr std::size_t kMaxSourceReplyBytes = 4 * kMiB;
 
-constexpr std::size_t kMaxStrangers = 8;
+constexpr std::size_t kMaxStrangers = 8, kMaxRefusedJobs = 1024;
 constexpr std::size_t kMaxSessions = 20000;
 constexpr std::size_t kIdleSessionBytes = 24 * kKiB;  // with TLS, and its socket in the kernel
 constexpr int kMaxStalledSweeps = 10;  // counted rather than timed, so that a pause of this process drops nobody
@@ -111,6 +113,7 @@ class Listener::Session final : public Connection {
     if (const auto& known = listener_.credentials_; known && !token_matches(known->peer_token, token)) {
       if (!token_matches(known->source_token, token)) {
         listener_.note_bad_credential(host_, "its token is not this cluster's");
+        listener_.note_refused_job(host_, "its token is not this cluster's", greeting);
         throw Error(kWrongToken);
       }
       role_ = Role::source;
@@ -120,6 +123,7 @@ class Listener::Session final : public Connection {
     if (role_ == Role::source) require_place_for_source();
     if (protocol != kJobsProtocol && protocol != kProtocol) {
       listener_.note_stranger(host_, kOtherRelease);
+      listener_.note_refused_job(host_, kOtherRelease, greeting);
       throw Error(kOtherRelease);
     }
     endpoint(dialled_ = greeting.blobs.front().view());
@@ -241,6 +245,18 @@ void Listener::note_stranger(const std::string& host, const std::string& reason)
                 [&](const Runtime::Stranger& other) { return other.host == host && other.reason == reason; });
   if (strangers.size() == kMaxStrangers) strangers.erase(strangers.begin());
   strangers.push_back({host, reason, loop_.now()});
+}
+
+// A library from before 0.6 names no job, and is kept under the empty name.
+void Listener::note_refused_job(const std::string& host, const std::string& reason, const Frame& greeting) {
+  Introduction caller;
+  if (greeting.blobs.size() > 2 && greeting.blobs[2].size() > 0)
+    caller = unpack<Introduction>(greeting.blobs[2].view());
+  auto& jobs = refusals_.jobs;
+  jobs[caller.job] = {host, reason, loop_.now()};
+  if (jobs.size() > kMaxRefusedJobs)
+    jobs.erase(std::ranges::min_element(jobs, {}, [](const auto& job) { return job.second.last_at; }));
+  if (caller.source != 0) handler_(Role::peer, to_frame(Introduction::kType, caller), [](const Frame& /*reply*/) {});
 }
 
 void Listener::sweep() {

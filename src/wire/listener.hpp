@@ -31,6 +31,7 @@ class Listener {
   void sweep();
   void note_bad_credential(const std::string& host, const std::string& reason);
   void note_stranger(const std::string& host, const std::string& reason);
+  void note_refused_job(const std::string& host, const std::string& reason, const Frame& greeting);
 
   EventLoop& loop_;
   Address self_;

@@ -65,6 +65,8 @@ Runtime::Refusals Runtime::refusals() const { return impl_->listener ? impl_->li
 
 void Runtime::on_distrust(std::function<void(const std::string&)> tell) { impl_->dialer.on_distrust = std::move(tell); }
 
+void Runtime::introduce(std::string introduction) { impl_->dialer.introduction = std::move(introduction); }
+
 void Runtime::run(const std::function<void()>& after_stepping_aside) { impl_->loop.run(after_stepping_aside); }
 void Runtime::stop() { impl_->loop.stop(); }
 void Runtime::step_aside() { impl_->loop.step_aside(); }

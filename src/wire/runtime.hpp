@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -21,10 +22,11 @@ class Runtime {
   };
   // What the listener has turned away. The caller is told, so none of it is lost silently.
   struct Refusals {
-    std::uint64_t connections = 0;    // a bad credential, a malformed frame, a stall, or too many connections
-    std::uint64_t requests = 0;       // past the bounds on memory
-    std::uint64_t credentials = 0;    // those of the connections that had a wrong or missing credential
-    std::vector<Stranger> strangers;  // the last few, latest last
+    std::uint64_t connections = 0;         // a bad credential, a malformed frame, a stall, or too many connections
+    std::uint64_t requests = 0;            // past the bounds on memory
+    std::uint64_t credentials = 0;         // those of the connections that had a wrong or missing credential
+    std::vector<Stranger> strangers;       // the last few, latest last
+    std::map<std::string, Stranger> jobs;  // by the names that callers have given, which prove nothing
   };
 
   // It greets in the protocol of its `role`. Throws Error if the credentials' files cannot be used.
@@ -41,6 +43,8 @@ class Runtime {
   // On the loop's thread, or before `run`. `tell` is called each time that a peer and this caller disagree on
   // credentials.
   void on_distrust(std::function<void(const std::string& reason)> tell);
+  // On the loop's thread, or before `run`. Later greetings carry this packed Introduction (source_protocol.hpp).
+  void introduce(std::string introduction);
   // Runs the loop on this thread until `stop`, and then waits for the work that lanes have begun.
   void run(const std::function<void()>& after_stepping_aside = {});
   // From any thread.

@@ -24,6 +24,18 @@ namespace holdup::wire {
 
 inline constexpr const char* kDefaultCluster = "127.0.0.1:7420,127.0.0.1:7424,127.0.0.1:7428";
 
+// The third blob of a source's greeting. A peer that refuses the greeting passes this to itself as a request. The
+// source's id, which a stranger cannot guess, shows that the caller is a process of that job.
+struct Introduction : PeerRequest<5> {
+  std::string job;
+  SourceId source = 0;  // its newest, if it has any
+  MSGPACK_DEFINE(job, source)
+
+  struct Reply {
+    MSGPACK_DEFINE()
+  };
+};
+
 enum class HelloStatus : std::uint8_t {
   filed,    // it is on a quorum of holders, and so acknowledged
   retry,    // not now: make a new one, and try any peer

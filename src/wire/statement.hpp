@@ -12,6 +12,7 @@
 //   all
 //              the source's workers are listed, and the source leaves in the window of that time. The lives that ran
 //              have failed if it says `failed`, and otherwise they and those that had failed are terminated.
+//   refusal    A peer has turned the source away for its token or its protocol, so its silence is no failure.
 //
 // A watermark is sent only when every segment of its own and earlier windows is settled: acknowledged, refused or
 // dropped. So once a window's watermarks are in, nothing more is on its way. Losing a statement is always safe, as it
@@ -102,7 +103,7 @@ inline constexpr WindowId kHelloWindows = 30;
 inline constexpr std::size_t kMaxStatedLives = 2 * std::size_t{kMaxWorkers};
 
 struct Statement {
-  enum class Kind : std::uint8_t { hello, watermark, goodbye, stop };
+  enum class Kind : std::uint8_t { hello, watermark, goodbye, stop, refusal };
 
   Kind kind = Kind::hello;
   SourceId source = 0;
@@ -147,14 +148,18 @@ struct Statement {
   Deaths deaths;         // empty in a hello. Their times may be after the window
   Nanos stopped_at = 0;  // only in a stop, as is the next
   bool failed = false;
+  // Any stop on purpose will be told, so if the source falls silent with no word, it has failed.
+  bool should_run = false;
 
+  // Whether the source made it, and so was there.
+  bool is_own() const { return kind < Kind::stop; }
   // Whether, filed under that window, it names all that the source recorded there.
   bool closes(WindowId filed) const { return kind == Kind::goodbye || (kind == Kind::watermark && window == filed); }
 
   bool operator==(const Statement&) const = default;
   MSGPACK_DEFINE(kind, source, launch, began, process, window, unacknowledged_from, deadline, lives, segments,
                  provisional, first_window, coordinated, vouches, version, resumes_with, untracked, whereabouts, deaths,
-                 stopped_at, failed)
+                 stopped_at, failed, should_run)
 };
 
 }  // namespace holdup::wire

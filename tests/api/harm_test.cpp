@@ -6,7 +6,8 @@ namespace {
 
 // A letter a window: '.' fine, 'x' a fault whose wording and identifier change every time, 'h' slower with no finding,
 // 's' a standing finding, '?' unknown, '_' every worker silent, 't' every worker terminated, 'r' restarting, 'f' failed
-// and down, 'w' finished with a worker that was written off, 'c' a first checkpoint, and ' ' none, between generations.
+// and down, 'w' finished with a worker that was written off, 'c' a first checkpoint, 'v' silent and vanished, and ' '
+// none, between generations.
 IncidentLog log_of(const std::string& story) {
   IncidentLog log;
   int generation = 1;
@@ -18,9 +19,10 @@ IncidentLog log_of(const std::string& story) {
     if (letter == 's') verdict = {{"kind", "skew"}, {"incident", "s"}, {"standing", true}};
     if (letter == 'f') state = "stopped";
     if (letter == 'r' || letter == 'f') verdict = {{"kind", "restarting"}, {"incident", "r"}};
-    if (letter == '?' || letter == '_') verdict["kind"] = state = "unknown";
+    if (letter == '?' || letter == '_' || letter == 'v') verdict["kind"] = state = "unknown";
     if (letter == 'w') more["state"]["written_off"] = {{0, 9}};
-    if (letter == '_' || letter == 'w')
+    if (letter == 'v') more["vanished"] = true;
+    if (letter == '_' || letter == 'w' || letter == 'v')
       more.update({{"events", 0}, {"missing", {{{"worker", 0}, {"reason", "silent"}}}}});
     if (letter == 'c') {
       verdict = {{"kind", "slow_operator"}, {"incident", "c"}};
@@ -55,6 +57,12 @@ TEST(HarmClock, AFirstCheckpointNeitherAddsToASpellNorEndsIt) {
 
 TEST(HarmClock, AJobThatCarriedOnWithoutAWorkerIsNotHarmedOnceItHasFinished) {
   EXPECT_EQ(harmed_after_end(run_of(15, ".") + run_of(45, "w"), 20), 0);
+}
+
+TEST(HarmClock, AJobThatVanishesIsNotHarmedThenOrWhenItReturns) {
+  EXPECT_EQ(harmed_after_end("...__" + run_of(60, "v"), 20), 0);
+  EXPECT_EQ(harmed("..." + run_of(5, "v") + run_of(100, " ") + "."), 0);
+  EXPECT_EQ(harmed_after_end("..." + run_of(60, "_"), 20), 80);
 }
 
 TEST(HarmClock, CountsThroughRewordingAndLulls) {

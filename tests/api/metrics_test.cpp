@@ -30,7 +30,7 @@ TEST(Metrics, ASpellThatANewRunWillContinueDoesNotEndBeforeItsFirstReport) {
 }
 
 // docs/reference/metrics.md gives this number.
-TEST(Metrics, AJobHasAtMost71Series) {
+TEST(Metrics, AJobHasAtMost72Series) {
   TestPeer peer;
   Json more{{"health", {{"throughput", 0.5}, {"latency", 2}, {"since_output_ms", 10}}}};
   for (int op = 0; op < 32; ++op) {
@@ -53,7 +53,7 @@ TEST(Metrics, AJobHasAtMost71Series) {
   std::istringstream metrics(peer.get("/metrics"));
   int series = 0;
   for (std::string line; std::getline(metrics, line);) series += line.find("job_name=") != line.npos ? 1 : 0;
-  EXPECT_EQ(series, 71);
+  EXPECT_EQ(series, 72);
 }
 
 TEST(Metrics, APeerThatIsNotReadyGivesNoReportsAge) {

@@ -77,6 +77,17 @@ def cpu_seconds(pid: int) -> float:
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
+def descendants(pid: int) -> list[int]:
+    """Each process comes before its children."""
+    found = []
+    with contextlib.suppress(OSError):
+        for children in Path(f"/proc/{pid}/task").glob("*/children"):
+            with contextlib.suppress(OSError):
+                for child in map(int, children.read_text().split()):
+                    found += [child, *descendants(child)]
+    return found
+
+
 def job_path(job: str, resource: str) -> str:
     return f"/api/v1/jobs/{urllib.parse.quote(job, safe='')}/{resource}"
 

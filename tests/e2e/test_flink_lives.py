@@ -3,13 +3,14 @@
 import json
 import re
 import signal
+import subprocess
 import time
 from collections import Counter
 from itertools import dropwhile
 from pathlib import Path
 
 import pytest
-from local_cluster import Cluster, Json, wait_for
+from local_cluster import ROOT, Cluster, Json, wait_for
 from local_flink import Flink
 from slow_service import places_with
 from test_flink import agent  # noqa: F401 (a fixture)
@@ -106,24 +107,36 @@ def test_a_task_manager_that_is_told_to_stop_leaves_its_subtasks_missing(cluster
         assert all(worker.get("terminated") for worker in after["missing"])
 
 
-@pytest.mark.parametrize("stop", [signal.SIGTERM, signal.SIGHUP])
+class FailingFlink(Flink):
+    """Its JobManager exits as after a fatal error once the file `fatal` exists."""
+
+    def java_for(self, name: str) -> list[str]:
+        if name != "jobmanager":
+            return super().java_for(name)
+        (self.directory / "manifest").write_text("Premain-Class: FatalExit\n")
+        subprocess.run(["javac", "-d", self.directory, ROOT / "tests/data/flink/FatalExit.java"], check=True)
+        subprocess.run(["jar", "cfm", "fatal.jar", "manifest", "FatalExit.class"], cwd=self.directory, check=True)
+        return [*super().java_for(name), f"-javaagent:{self.directory}/fatal.jar={self.directory}/fatal"]
+
+
+@pytest.mark.parametrize("stop", [signal.SIGTERM, signal.SIGHUP, None])
 def test_a_job_manager_that_exits_ends_no_job_and_pages_unless_it_was_told_to_stop(
-    cluster: Cluster, tmp_path: Path, stop: signal.Signals
+    cluster: Cluster, tmp_path: Path, stop: signal.Signals | None
 ) -> None:
-    """It cancels the tasks, as for a user. SIGHUP runs the same shutdown hooks as an exit after a fatal error."""
-    with Flink(tmp_path, cluster.address, {"taskmanager.numberOfTaskSlots": 2}) as flink:
+    """It cancels the tasks, as for a user."""
+    with FailingFlink(tmp_path, cluster.address, {"taskmanager.numberOfTaskSlots": 2}) as flink:
         flink.submit(JOB, "Shipments", flink.faults)
         running = time.time()
         cluster.wait_for_report(JOB, lambda report: report["complete"] and report["window"] > running)
-        flink.job_manager.send_signal(stop)
+        flink.job_manager.send_signal(stop) if stop else (tmp_path / "fatal").touch()
         flink.job_manager.wait(60)
         stopped = time.time()
         last = cluster.wait_for_report(
             JOB, lambda r: (is_down(r) and r["window"] > stopped) or any(w.get("ended") for w in r["workers"])
         )
         assert not any(worker.get("ended") for worker in last["workers"]), "the job seems to have ended"
-        assert {worker.get("terminated", False) for worker in last["missing"]} == {stop == signal.SIGTERM}
-        wait_for(lambda: is_harmed(cluster) != (stop == signal.SIGTERM), "the metric on which the alert pages")
+        assert {worker.get("terminated", False) for worker in last["missing"]} == {bool(stop)}
+        wait_for(lambda: is_harmed(cluster) != bool(stop), "the metric on which the alert pages")
 
 
 def test_a_job_that_fails_for_its_checkpoints_has_not_ended(cluster: Cluster, tmp_path: Path) -> None:

@@ -5,13 +5,14 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from endings import HOLDUP_RUN
 from local_cluster import Cluster
 from local_mpi import SETTINGS, build, recording
 from mpi_bench import ON_THIS_MACHINE, OPEN_MPI, Bench
 
 pytestmark = pytest.mark.xdist_group("mpi")
 LAUNCHERS: dict[str, list[str]] = {
-    "mpirun": [*OPEN_MPI, "-n", "2"],
+    "mpirun": [*OPEN_MPI, "-n", "2", *HOLDUP_RUN],
     "allowed": [*OPEN_MPI, "--mca", "orte_allowed_exit_without_sync", "true", "-n", "1"],
     "none": [],
 }

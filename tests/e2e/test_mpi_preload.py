@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 from conda_forge import conda
+from endings import HOLDUP_RUN
 from local_cluster import Cluster, Json
 from local_mpi import LIBRARY, SETTINGS, build, recording
 from mpi_bench import ON_THIS_MACHINE, OPEN_MPI, Bench
@@ -156,7 +157,7 @@ FINALIZINGS = {
 def test_a_job_that_finalizes_has_ended_only_if_it_succeeds(bench: Bench, how: str) -> None:
     script = "import ctypes, os, sys, time; from mpi4py import MPI; sys.stdin.read(); MPI.COMM_WORLD.Barrier(); "
     environment = os.environ | SETTINGS | ON_THIS_MACHINE | recording(bench.job, bench.cluster.address)
-    command = ["timeout", "-k", "5", "100", *OPEN_MPI, "-n", "2", PYTHON, "-c", script + FINALIZINGS[how]]
+    command = ["timeout", "-k", "5", "100", *OPEN_MPI, "-n", "2", *HOLDUP_RUN, PYTHON, "-c", script + FINALIZINGS[how]]
     with subprocess.Popen(command, env=environment, stdin=subprocess.PIPE) as job:
         bench.cluster.wait_for_report(bench.job, lambda report: report["complete"])
     assert (job.returncode == 0) == (how in ("succeeds", "child-fails", "leaves-at-once"))

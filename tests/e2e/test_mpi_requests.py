@@ -5,6 +5,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from endings import HOLDUP_RUN
 from local_cluster import Cluster
 from local_mpi import SETTINGS, build, recording
 from mpi_bench import ON_THIS_MACHINE, OPEN_MPI, Bench
@@ -56,7 +57,8 @@ def test_no_argument_is_kept(bench: Bench) -> None:
 
 def test_a_rank_that_is_stopped_has_not_crashed(bench: Bench) -> None:
     environment = os.environ | SETTINGS | ON_THIS_MACHINE | recording(bench.job, bench.cluster.address)
-    subprocess.run([*OPEN_MPI, "-n", "1", "./overlap", "stop"], env=environment, cwd=bench.directory, timeout=100)
+    command = [*OPEN_MPI, "-n", "1", *HOLDUP_RUN, "./overlap", "stop"]
+    subprocess.run(command, env=environment, cwd=bench.directory, timeout=100)
     bench.cluster.wait_for_report(
         bench.job, lambda report: any(each.get("terminated") for each in report["missing"]), 30
     )

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 from conda_forge import conda
+from endings import HOLDUP_RUN
 from local_cluster import ROOT, Cluster, Json, free_ports
 from local_torch import ADAPTER, TRAIN, Torchrun, all_events, on_loopback, python, recording
 from on_and_off import SECRET, assert_fails_alike, assert_keeps_no_secret
@@ -133,7 +134,7 @@ def test_a_restart_is_a_new_generation_and_sigterm_is_no_crash(shared_cluster: C
     rendezvous = ["--rdzv-backend=c10d", f"--rdzv-endpoint=127.0.0.1:{free_ports(1)}", "--local-addr=127.0.0.1"]
     arguments = ["--nproc-per-node=2", *rendezvous, "--max-restarts=1", *ADAPTER, TRAIN, "ddp"]
     environment = recording("restarts", shared_cluster.address) | {"TORCH_DISABLE_SHARE_RDZV_TCP_STORE": "1"}
-    with Torchrun(arguments, environment) as job:
+    with Torchrun(arguments, environment, HOLDUP_RUN) as job:
         first = wait_for_steps(shared_cluster, "restarts")
         os.kill(job.pid(1), signal.SIGKILL)
         shared_cluster.wait_for_report(

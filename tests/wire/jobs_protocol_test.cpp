@@ -67,6 +67,8 @@ TEST(JobsProtocol, StatementsKeepTheirFields) {
                       tuple<tuple<int, int, int, int, int>>({1, 2, 3, 4, 5}), true, 10, false, tuple(), "v", 11));
 }
 
+TEST(JobsProtocol, AGreetingsIntroductionKeepsItsFields) { expect_fields(Introduction{{}, "j", 2}, tuple("j", 2)); }
+
 TEST(JobsProtocol, SpansKeepTheirFieldsAndPlaceJobsAsBefore) {
   using Sets = std::vector<HolderSet>;
   const Sets rotation{{0, 1, 2}, {1, 2, 3}}, groups{{2, 3, 0}, {3, 0, 1}}, shards{{3, 2, 1}, {2, 1, 0}};

@@ -116,6 +116,7 @@ NATIVE(void, record, jlong worker, jint event, jlong t, jlong a, jlong b, jlong 
 NATIVE(void, abandon, jlong worker) { holdup_abandon(WORKER); }
 NATIVE(void, terminate, jlong worker) { holdup_terminate(WORKER); }
 NATIVE(void, endInDoubt, jlong job, jlong worker) { holdup_end_in_doubt(JOB, WORKER); }
+NATIVE(void, shouldRun, jlong job) { holdup_should_run(JOB); }
 NATIVE(jboolean, withdrawEnds, jlong job) { return holdup_withdraw_ends(JOB) != 0; }
 NATIVE(void, withdrawClosedEnds, jint flush_ms) { holdup_withdraw_closed_ends(flush_ms); }
 

@@ -450,6 +450,10 @@ class Job:
         """The clock that stamps events, in nanoseconds since the Unix epoch; 0 if the job records nothing."""
         return int(self._c.holdup_now(self._handle))
 
+    def should_run(self) -> None:
+        """The job pages if it vanishes with no word. For a program that closes it at any stop on purpose."""
+        self._c.holdup_should_run(self._handle)
+
     def op(self, name: str) -> Operator:
         """Call it once a name."""
         return Operator(self._c.holdup_operator(self._handle, _text(name)))

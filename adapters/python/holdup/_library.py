@@ -64,6 +64,7 @@ _SIGNATURES: dict[str, tuple[type | None, _Types]] = {
     "abandon": (None, [c_void_p]),
     "terminate": (None, [c_void_p]),
     "end_in_doubt": (None, [c_void_p, c_void_p]),
+    "should_run": (None, [c_void_p]),
     "withdraw_ends": (c_int, [c_void_p]),
     "withdraw_closed_ends": (None, [c_uint32]),
     "set_thread": (None, [c_void_p, c_int32]),

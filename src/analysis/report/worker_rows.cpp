@@ -129,6 +129,7 @@ void write_gaps(const Case& now, JsonWriter& json) {
   json.number_if_any("missed_from", spec.missed_from);
   json.numbers_if_any("expired", spec.expired);
   json.flag("given_up", spec.given_up);
+  json.flag("vanished", spec.vanished);
   json.number_if_any("shed_ms", spec.shed * kSliceLength / kMillisecond);
   if (const Unanalysed why = spec.unanalysed; why != Unanalysed::no)
     json.string("unanalysed", why == Unanalysed::too_large  ? "too_large"

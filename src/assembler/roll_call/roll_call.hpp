@@ -101,6 +101,9 @@ void list_shed(RollCall& call);
 void list_lives(RollCall& call);
 void list_owed(RollCall& call);
 
+// vanishing.cpp
+void note_vanishing(RollCall& call);
+
 // expiry.cpp
 void expire(RollCall& call);
 void list_replaced(RollCall& call);

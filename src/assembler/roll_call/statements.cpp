@@ -75,7 +75,8 @@ void hear(RollCall& call, const Statement& statement) {
                 .process = statement.process,
                 .heard_until = std::clamp<Nanos>(statement.began, 1, call.end),
                 .version = statement.version,
-                .whereabouts = statement.whereabouts});
+                .whereabouts = statement.whereabouts,
+                .should_run = statement.should_run});
   }
   Showing& showing = call.showings.at(statement.source);
   Run& run = call.runs()[showing.run];
@@ -169,7 +170,7 @@ void hear_statements(RollCall& call) {
   std::vector<const Statement*> statements;
   statements.reserve(call.fenced.statements.size());
   for (const Statement& statement : call.fenced.statements) {
-    if (statement.kind == Statement::Kind::stop) continue;
+    if (!statement.is_own()) continue;
     statements.push_back(&statement);
     WindowId& from = call.lacking_from.try_emplace(statement.source, call.fenced.window).first->second;
     from = std::min(from, statement.unacknowledged_from);

@@ -69,6 +69,7 @@ class Courier {
   StreamId stream() const { return dispatcher_.stream(); }        // 0 until a hello is filed
 
   const Sources& sources() const { return sources_; }
+  Sources& sources() { return sources_; }
   segment::Clock read_clock() { return locator_.read_clock(); }
   bool knows_clock() const { return locator_.clock().known(); }
   bool correcting_clock() const { return locator_.clock().correcting(); }

@@ -70,6 +70,7 @@ class Source {
   // After that, for each segment that is still on its way, under its new time.
   void recount(const segment::Header& header);
   void set_began(Nanos began) { identity_.began = began; }
+  void set_should_run(bool should) { identity_.should_run = should; }
 
   const wire::Statement& identity() const { return identity_; }
   std::optional<wire::Life> life(segment::Key key) const;  // if it is its worker's latest

@@ -46,6 +46,10 @@ class Sources {
     if (deaths_.size() < wire::kMaxStatedDeaths) deaths_.try_emplace(source, by);
   }
 
+  void set_should_run(bool should) {
+    for (Source& source : all_) source.set_should_run(should);
+  }
+
   Vouches& vouches() { return vouches_; }
   std::list<Source>& all() { return all_; }
   const std::list<Source>& all() const { return all_; }

@@ -59,6 +59,15 @@ std::optional<wire::Credentials> credentials_of(const holdup_options& options) {
   return loaded;
 }
 
+// A launcher has neither this process's environment nor its directory.
+Account settings_of(const holdup_options& options, const std::optional<wire::Credentials>& credentials) {
+  Account settings{options.job};
+  for (const wire::Address& peer : wire::cluster_addresses(text(options.cluster))) settings.cluster += peer + ' ';
+  std::error_code ignored;
+  if (credentials) settings.credentials = absolute(credentials->authority, ignored).parent_path();
+  return settings;
+}
+
 // An exit's handler may close a job while other threads still record, and nothing shows that it is one. So the rings of
 // workers that were open at a close are freed only when the next job is opened. Inside the fork gate.
 void keep_rings(std::shared_ptr<Roster> closed) {
@@ -79,7 +88,7 @@ Job::Job(const holdup_options& options, std::optional<wire::Credentials> credent
     : shared_roster_(std::make_shared<Roster>(
           options.workers, options.ring_events == 0 ? 0 : std::max(options.ring_events, kLeastRingEvents),
           options.paced_from_ns)),
-      settings_{options.job, text(options.cluster), text(options.credentials)},
+      settings_(settings_of(options, credentials)),
       process_(getpid()),
       paced_(options.paced_from_ns != 0),
       notices_("events of job '" + text(options.job) + "' are not delivered", options.quiet != 0),
@@ -87,6 +96,7 @@ Job::Job(const holdup_options& options, std::optional<wire::Credentials> credent
       uses_tls_(credentials.has_value()),
       runtime_(std::move(credentials)),
       shipper_(runtime_.loop(), runtime_.network(), roster_, shipper_options(options)) {
+  introduce(0);
   runtime_.on_distrust(
       [this](const std::string& reason) { notices_.tell("credentials", reason + "; check HOLDUP_CREDENTIALS"); });
 }
@@ -138,6 +148,7 @@ Shipper::Options Job::shipper_options(const holdup_options& options) {
   result.courier.whereabouts = own_whereabouts();
   result.courier.has_exited = has_exited;
   result.courier.on_refusal = [this](const std::string& reason) { notices_.tell(reason, reason); };
+  result.after_round = [this](Sources& sources) { after_round(sources); };
   if (options.on_acknowledged != nullptr) {
     result.on_acknowledged = [this, tell = options.on_acknowledged,
                               context = options.context](const segment::Header& header) {
@@ -159,7 +170,7 @@ void Job::ship() try {
   watch_process();
   runtime_.run([this] { finish_if_asked(); });
   tell_what_is_left();
-  remember_doubts();
+  leave_accounts();
 } catch (const std::exception& error) {
   try {
     roster_.set_problem(std::string("shipping has stopped: ") + error.what());
@@ -240,12 +251,33 @@ void Job::close(Nanos patience, holdup_counters* counters) {
   thread->join_by(due);
 }
 
-void Job::remember_doubts() {
+Account Job::account() const {
   Account account = settings_;
-  account.lives = shipper_.ends_in_doubt();
-  if (account.lives.empty()) return;
-  account.identity = shipper_.sources().all().back().identity();
-  remember_closed_job(std::move(account));
+  for (const Source& source : shipper_.sources().all()) {
+    account.identity = source.identity();
+    if (!source.departed()) account.sources.push_back(source.identity().source);
+  }
+  return account;
+}
+
+void Job::introduce(wire::SourceId source) {
+  introduced_ = source;
+  runtime_.introduce(pack(wire::Introduction{{}, settings_.job, source}));
+}
+
+void Job::after_round(Sources& sources) {
+  if (sources.newest() != introduced_) introduce(sources.newest());
+  sources.set_should_run(should_run_ || launcher_.is_attended());
+  if (launcher_ && !launcher_.knows_of(sources.ids())) launcher_.send(account());
+}
+
+void Job::leave_accounts() {
+  Account last = account();
+  last.lives = shipper_.last_lives(false);
+  if (launcher_) launcher_.send(last);
+  last.sources.clear();
+  last.lives = shipper_.last_lives(true);
+  if (!last.lives.empty()) remember_closed_job(std::move(last));
 }
 
 // The counters agree with what `on_acknowledged` has been told, also if the thread goes on.

@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "base/error.hpp"
+#include "client/process/launcher_link.hpp"
 #include "client/process/notices.hpp"
 #include "client/process/process_hooks.hpp"
 #include "client/process/shipper_thread.hpp"
@@ -49,6 +50,8 @@ class Job : public std::enable_shared_from_this<Job> {
   segment::OpId add_operator(const char* name);
   Worker* open_worker(WorkerId id, const char* name, const char* process, const char* host);
   Relay* open_relay();
+  void should_run() { should_run_ = true; }
+  LauncherLink& launcher() { return launcher_; }
   Roster& roster() { return roster_; }
 
  private:
@@ -57,7 +60,10 @@ class Job : public std::enable_shared_from_this<Job> {
   void start_thread();
   void begin_finish(Deadline due, Exit exit);
   void finish_if_asked();
-  void remember_doubts();
+  Account account() const;
+  void introduce(wire::SourceId source);
+  void after_round(Sources& sources);
+  void leave_accounts();
   void take_leave(holdup_counters* counters);
   void await_delivery(Deadline deadline);
   void watch_process();
@@ -80,6 +86,9 @@ class Job : public std::enable_shared_from_this<Job> {
   std::atomic<bool> finish_is_due_{false};
   std::atomic<bool> muted_{false}, closed_{false};  // after either, the context of `on_acknowledged` may be gone
   std::recursive_mutex telling_;                    // held during that callback
+  std::atomic<bool> should_run_{switched_on("HOLDUP_SHOULD_RUN")};
+  LauncherLink launcher_;  // belongs to the shipper's thread, as does the next
+  wire::SourceId introduced_ = 0;
   sigset_t opener_signals_{};
   const bool uses_tls_;
   wire::Runtime runtime_;

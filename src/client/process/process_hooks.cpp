@@ -105,6 +105,7 @@ void after_fork_in_child() {
   cleaning_up = 0;
   if (open_jobs == nullptr) return;
   hears_first = true;
+  for (Job* job : *open_jobs) job->launcher().leave_to_parent();
   parents_jobs->merge(*open_jobs);
 }
 

@@ -73,6 +73,11 @@ public final class Job implements AutoCloseable {
     return open;
   }
 
+  /** The job pages if it vanishes with no word. The JVM's exit tells of a stop by SIGHUP, SIGINT or SIGTERM. */
+  public void shouldRun() {
+    tell(() -> Native.shouldRun(pointer));
+  }
+
   /** The number for the name of an operator or an outside system. It takes a lock. Past 4,096 names it is NO_OP. */
   public int op(String name) {
     return ask(() -> Native.operator(pointer, Native.bytes(name)), NO_OP);

@@ -119,6 +119,8 @@ final class Native {
 
   static native void endInDoubt(long job, long worker);
 
+  static native void shouldRun(long job);
+
   static native boolean withdrawEnds(long job);
 
   static native void withdrawClosedEnds(int flushMs);

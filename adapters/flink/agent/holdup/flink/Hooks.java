@@ -47,8 +47,8 @@ public final class Hooks {
   }
 
   /**
-   * On the JobManager, whose shutdown hooks also run after a fatal error. Only for SIGTERM does the JVM await them on a
-   * thread of this name.
+   * Shutdown hooks also run after a fatal error. Only for a signal does the JVM await them on a thread of such a
+   * name.
    */
   public static boolean wasToldToStop() {
     ThreadGroup system = Thread.currentThread().getThreadGroup();
@@ -57,7 +57,7 @@ public final class Hooks {
     }
     final Thread[] threads = new Thread[system.activeCount()];
     return Arrays.stream(threads, 0, system.enumerate(threads))
-        .anyMatch(thread -> "SIGTERM handler".equals(thread.getName()));
+        .anyMatch(thread -> thread.getName().matches("SIG(HUP|INT|TERM) handler"));
   }
 
   /** On the JobManager, whose thread goes on to cancel the job's tasks. It is called with null when that is done. */

@@ -52,6 +52,7 @@ final class Session {
       if (!job.isOpen()) {
         return null;
       }
+      job.shouldRun();
       session = new Session(assignment, job);
       session.start();
       BY_RUN.put(assignment.run, session);

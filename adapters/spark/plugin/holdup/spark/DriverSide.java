@@ -33,6 +33,7 @@ final class DriverSide implements DriverPlugin {
       timeline = new DriverTimeline(session);
       executors = new Executors(session.job, spark::isStopped);
       session.job.coordinate();
+      session.job.shouldRun();
       final ListenerQueue queue = new ListenerQueue(
           spark, new Listener(guard, timeline, executors, context.conf().getInt("spark.task.cpus", 1)));
       guard.keepSampling(new DriverSampler(session.job, timeline, queue));

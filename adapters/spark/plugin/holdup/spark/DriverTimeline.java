@@ -3,6 +3,7 @@ package holdup.spark;
 import holdup.Timeline;
 import holdup.Worker;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedList;
@@ -23,7 +24,7 @@ import org.apache.spark.scheduler.TaskInfo;
 final class DriverTimeline {
   private enum State { AWAITS_TASKS, AWAITS_EXECUTOR, IDLE, SCHEDULES, RUNS_PROGRAM }
 
-  private static final int SIGTERM = 15;
+  private static final int[] STOP_SIGNALS = {1, 2, 15};
   private static final long MOST_HELD_MS = 20;
   private static final long CAUSED_WITHIN_MS = 50;
   private static final long LAUNCHED_WITHIN_MS = 200;
@@ -169,7 +170,8 @@ final class DriverTimeline {
   }
 
   static boolean isFailure(int status) {
-    return status != 0 && status != SIGTERM && status != (128 + SIGTERM) << Byte.SIZE;
+    return status != 0
+        && Arrays.stream(STOP_SIGNALS).noneMatch(signal -> status == signal || status == (128 + signal) << Byte.SIZE);
   }
 
   /** Spark stops the context in the same way when the program has failed, which only its exit status shows. */

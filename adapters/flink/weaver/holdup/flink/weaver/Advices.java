@@ -70,7 +70,7 @@ final class Advices {
   interface Disconnect {
     @OnMethodEnter(suppress = Throwable.class)
     static void enter(@FieldValue("taskSlotTable") TaskSlotTable<Task> slots, @Argument(0) JobTable.Connection job) {
-      Hooks.disconnecting(slots.getTasks(job.getJobId()), false);
+      Hooks.disconnecting(slots.getTasks(job.getJobId()), Hooks.wasToldToStop());
     }
   }
 

@@ -1,0 +1,246 @@
+"""A command behaves under `holdup run` as it does alone, and its end pages only if it is a failure."""
+
+import os
+import pty
+import signal
+import socket
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+from endings import HOLDUP_RUN, STOPS, alert_for, await_work, lose_host, started, state_of
+from local_cluster import Cluster, descendants, make_credentials, wait_for
+from test_python_harmless import FROM_CHECKOUT
+
+PROGRAM = """
+import holdup, os, signal, sys, time
+job = holdup.Job(sys.argv[1], 1)
+worker = job.worker(0)
+exec(sys.argv[2])
+print(os.getpid(), flush=True)
+while True:
+    worker.output()
+    time.sleep(0.01)
+"""
+CONTAINER = ["unshare", "--pid", "--kill-child", "--mount-proc"]
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root, for a PID namespace")
+
+
+def program(job: str, setup: str = "") -> list[str]:
+    return [sys.executable, "-c", PROGRAM, job, setup]
+
+
+def environment(cluster: Cluster) -> dict[str, str]:
+    return cluster.environment | FROM_CHECKOUT
+
+
+def next_line(process: subprocess.Popen[str]) -> str:
+    assert process.stdout
+    return process.stdout.readline()
+
+
+def test_arguments_streams_and_signal_settings_are_the_commands_own() -> None:
+    script = 'printf "<%s>" "$@"; cat; grep -E "^Sig(Blk|Ign)" /proc/$$/status; ls /proc/$$/fd; echo warned >&2; exit 7'
+    command = ["sh", "-c", script, "sh", "", "[a,b]", "--", "-h", "--help", "%%", "{}", "~", "a b", "status", "++"]
+
+    def outcome(launcher: list[str]) -> tuple[int, str, str]:
+        words = ["env", "--ignore-signal=HUP", "--block-signal=USR1", *launcher, *command]
+        done = subprocess.run(words, input="input", capture_output=True, text=True, timeout=60)
+        return done.returncode, done.stdout, done.stderr
+
+    assert outcome(HOLDUP_RUN) == outcome([])
+
+
+@pytest.mark.parametrize("number", [*STOPS, signal.SIGSEGV, signal.SIGKILL])
+def test_it_ends_by_the_commands_signal(number: int) -> None:
+    command = ["env", "--default-signal", *HOLDUP_RUN, "sh", "-c", f"ulimit -c 0; kill -{number} $$"]
+    assert subprocess.run(command, timeout=60).returncode == -number
+
+
+@pytest.mark.parametrize("words, status", [(["/absent"], 127), (["/"], 126), ([], 2)])
+def test_a_command_that_cannot_run_is_refused(words: list[str], status: int) -> None:
+    done = subprocess.run([*HOLDUP_RUN, *words], capture_output=True, text=True, timeout=60)
+    assert done.returncode == status and (words[0] if words else "COMMAND") in done.stderr
+
+
+TAKES_SIGNALS = """
+import signal
+signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+print("ready", flush=True)
+while (taken := signal.sigwaitinfo(signal.valid_signals())).si_signo != signal.SIGUSR2:
+    print(taken.si_signo, flush=True)
+"""
+
+
+def test_signals_are_passed_on() -> None:
+    with started([*HOLDUP_RUN, sys.executable, "-c", TAKES_SIGNALS], os.environ, stdout=subprocess.PIPE) as process:
+        assert next_line(process) == "ready\n"
+        for number in [*STOPS, signal.SIGQUIT, signal.SIGUSR1, signal.SIGWINCH]:
+            process.send_signal(number)
+            assert int(next_line(process)) == number
+        process.send_signal(signal.SIGUSR2)
+        assert process.wait(60) == 0
+
+
+def test_a_terminals_interrupt_arrives_once() -> None:
+    keyboard, terminal = pty.openpty()
+    command = ["setsid", "--ctty", *HOLDUP_RUN, sys.executable, "-c", TAKES_SIGNALS]
+    with subprocess.Popen(command, stdin=terminal, stdout=subprocess.PIPE, text=True) as process:
+        assert next_line(process) == "ready\n"
+        process.send_signal(signal.SIGSTOP)  # or the kernel might merge the two
+        wait_for(lambda: ") T" in Path(f"/proc/{process.pid}/stat").read_text(), "the launcher to pause")
+        os.write(keyboard, b"\x03")
+        assert int(next_line(process)) == signal.SIGINT
+        process.send_signal(signal.SIGCONT)
+        process.send_signal(signal.SIGUSR2)
+        assert process.communicate(timeout=60)[0] == ""
+    os.close(keyboard)
+    os.close(terminal)
+
+
+def test_a_cluster_that_hangs_does_not_keep_the_command_or_its_pipes(live: bool) -> None:
+    with socket.create_server(("127.0.0.1", 0)) as hung:
+        settings = os.environ | FROM_CHECKOUT | {"HOLDUP_CLUSTER": f"127.0.0.1:{hung.getsockname()[1]}"}
+        command = [*HOLDUP_RUN, *program("hung", "worker.output(); time.sleep(1); sys.exit(3)")]
+        began = time.monotonic()
+        done = subprocess.run(command, env=settings, capture_output=True, text=True, timeout=25)
+    assert done.returncode == 3 and "may not learn how the job ended" in done.stderr
+    assert not live or time.monotonic() - began < 6
+
+
+@pytest.mark.parametrize(
+    "launched, number, alert",
+    [
+        *((True, number, "none") for number in STOPS),
+        (True, signal.SIGKILL, "page"),
+        (True, signal.SIGSEGV, "page"),
+        (False, signal.SIGINT, "none"),  # Python's binding hears of it
+        (False, signal.SIGHUP, "warning"),
+        (False, signal.SIGTERM, "warning"),
+        (False, signal.SIGKILL, "warning"),
+    ],
+)
+def test_a_death_by_a_signal(shared_cluster: Cluster, launched: bool, number: int, alert: str) -> None:
+    job = f"signal-{launched}-{int(number)}"
+    with started(
+        [*HOLDUP_RUN * launched, *program(job)], environment(shared_cluster), stdout=subprocess.PIPE
+    ) as process:
+        await_work(shared_cluster, job, 1)
+        os.kill(int(next_line(process)), number)
+        assert process.wait(60) == -number
+    assert alert_for(shared_cluster, job) == alert
+
+
+ON_SIGUSR1 = "signal.signal(signal.SIGUSR1, lambda *_: ({}))".format
+ENDINGS = {
+    "fails-when-stopped": ("signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))", signal.SIGTERM, "none"),
+    "exits-with-no-goodbye": (ON_SIGUSR1("os._exit(0)"), signal.SIGUSR1, "none"),
+    "fails-with-no-goodbye": (ON_SIGUSR1("os._exit(1)"), signal.SIGUSR1, "page"),
+    "fails-after-its-close": (ON_SIGUSR1("job.close(), os._exit(1)"), signal.SIGUSR1, "page"),
+    "launcher-is-killed": ("", signal.SIGKILL, "page"),
+    "has-a-child": ("os.fork() or (os.close(1), time.sleep(40), os._exit(0))", signal.SIGHUP, "none"),
+}
+
+
+@pytest.mark.parametrize("job", ENDINGS)
+def test_an_end_that_only_the_launcher_knows(shared_cluster: Cluster, job: str) -> None:
+    setup, number, alert = ENDINGS[job]
+    with started([*HOLDUP_RUN, *program(job, setup)], environment(shared_cluster)) as process:
+        await_work(shared_cluster, job, 1)
+        process.send_signal(number)
+        process.wait(60)
+    if alert == "page":
+        shared_cluster.wait_for_report(job, lambda report: report["missing"] and not report["events"])
+    assert alert_for(shared_cluster, job) == alert
+
+
+def test_a_stop_is_told_though_the_whole_group_is_then_killed(shared_cluster: Cluster) -> None:
+    setup = "signal.signal(signal.SIGTERM, lambda *_: os.killpg(0, signal.SIGKILL))"
+    with started([*HOLDUP_RUN, *program("group", setup)], environment(shared_cluster)) as process:
+        await_work(shared_cluster, "group", 1)
+        process.terminate()
+        assert process.wait(60) == -signal.SIGKILL
+    assert alert_for(shared_cluster, "group") == "none"
+
+
+@pytest.mark.parametrize(
+    "job, launcher, setup",
+    [
+        ("lost-launched", HOLDUP_RUN, ""),
+        ("lost-by-setting", ["env", "HOLDUP_SHOULD_RUN=1"], ""),
+        ("lost-by-call", [], "job.should_run()"),
+    ],
+)
+def test_a_lost_host_pages_if_the_job_should_be_running(
+    shared_cluster: Cluster, job: str, launcher: list[str], setup: str
+) -> None:
+    with started([*launcher, *program(job, setup)], environment(shared_cluster)) as process:
+        await_work(shared_cluster, job, 1)
+        lose_host(process.pid)
+    assert alert_for(shared_cluster, job) == "page"
+
+
+@needs_root
+@pytest.mark.parametrize("is_slow", [False, True])
+def test_a_containers_stop_does_not_page(shared_cluster: Cluster, is_slow: bool) -> None:
+    """A container that is slow to stop is killed whole, and the launcher with it."""
+    job = f"container-{is_slow}"
+    command = [*CONTAINER, *HOLDUP_RUN, *program(job, "signal.signal(signal.SIGTERM, signal.SIG_IGN)" * is_slow)]
+    with started(command, environment(shared_cluster)) as container:
+        await_work(shared_cluster, job, 1)
+        first = descendants(container.pid)[0]
+        os.kill(first, signal.SIGTERM)
+        if is_slow:
+            asked = time.time()
+            shared_cluster.wait_for_report(job, lambda report: report["window"] > asked + 2)
+            os.kill(first, signal.SIGKILL)
+        else:
+            assert container.wait(60) == 128 + signal.SIGTERM
+    assert alert_for(shared_cluster, job) == ("warning" if is_slow else "none")
+
+
+def test_a_clean_exit_while_the_peers_restart_does_not_page(cluster: Cluster) -> None:
+    setups = {"plain": "", "promised": "job.should_run()", "launched": "", "survivor": "job.should_run()"}
+    processes = {}
+    for job, setup in setups.items():
+        command = [*HOLDUP_RUN * (job == "launched"), *program(job, f"{setup}\n{ON_SIGUSR1('sys.exit(0)')}")]
+        processes[job] = subprocess.Popen(command, env=environment(cluster))
+    survivor = processes.pop("survivor")
+    try:
+        for job in setups:
+            await_work(cluster, job, 1)
+        for peer in cluster.peers:
+            peer.kill()
+        for process in processes.values():
+            process.send_signal(signal.SIGUSR1)
+        assert [process.wait(60) for process in processes.values()] == [0, 0, 0]
+        for peer in cluster.peers:
+            peer.restart()
+        back = time.time()
+        cluster.wait_for_report("survivor", lambda report: report["complete"] and report["window"] > back + 8)
+    finally:
+        for process in [survivor, *processes.values()]:
+            process.kill()
+            process.wait()
+    assert [alert_for(cluster, job) for job in setups] == ["warning", "warning", "none", "page"]
+
+
+def test_a_job_that_the_cluster_refuses_does_not_page_and_why_says_so(tmp_path: Path) -> None:
+    """The token changes as the peers restart in turn, so the cluster is never away."""
+    credentials = make_credentials(tmp_path / "credentials")
+    with Cluster(tmp_path / "cluster", credentials=credentials) as cluster:
+        settings = environment(cluster) | {"HOLDUP_CREDENTIALS": str(credentials / "job")}
+        with started(program("refused", "job.should_run()"), settings):
+            await_work(cluster, "refused", 1)
+            for path in [credentials / "peer/source.token", *cluster.directory.rglob("source.token")]:
+                path.write_text("0123456789abcdef" * 4)
+            for peer in cluster.peers:
+                peer.restart()
+                for each in cluster.peers:
+                    each.wait_ready()
+            wait_for(lambda: state_of(cluster, "refused").get("vanished"), "the job to fall silent")
+            assert alert_for(cluster, "refused") == "warning"
+            answer = cluster.run("why", "--job", "refused").stdout
+    assert "refuses a process of this job" in answer and "token" in answer and "crashed" not in answer
