@@ -45,7 +45,7 @@ def restore_only_the_ledger(bed: Bed) -> None:
 def every_ledger_copied_back_beside_later_reports(bed: Bed) -> None:
     """The members are told that they are copies, so the job goes on from the last report that a peer has."""
     restore_only_the_ledger(bed)
-    subprocess.run([BINARY, "restore", "--dir", *(peer.directory for peer in bed.peers)], check=True)
+    subprocess.check_output([BINARY, "restore", "--dir", *(peer.directory for peer in bed.peers)])
     bed.start(*FOUNDERS)
     bed.wait_ready()
     bed.go_on()
