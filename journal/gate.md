@@ -61,9 +61,9 @@ I ran all Python tests once through the new runner, with 7 jobs on 5 cores that 
 
 ## Where each check went
 
-`gate-lists/` has the names of the tests at 91d9e291, and in the gate and the soak after this change. No fault scenario's limits, timing, workload or seed changed. `upgrade_faults.py` takes the last release, which is now 91d9e291.
+`gate-lists/` has the names of the tests at 91d9e291, and in the gate and the soak at 147374ae. Each `sim_KIND` is now several tests named `sim_KIND_from_SEED`. No fault scenario's limits, timing, workload or seed changed. `upgrade_faults.py` takes the last release, which is now 91d9e291.
 
-The tests that are in neither later list were removed by other changes: 39 in `test_library_stops.py` with the guesses about how a process ends, and one case of `test_replay_says_what_differs` was renamed with the engine.
+The tests that are in neither later list were removed by other changes: 37 in `test_library_stops.py` with the guesses about how a process ends, `sim_open_1183_full_disk` with its bug, and one case of `test_replay_says_what_differs` was renamed with the engine.
 
 **Only in the soak now:**
 
