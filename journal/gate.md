@@ -59,6 +59,23 @@ I ran all Python tests once through the new runner, with 7 jobs on 5 cores that 
 
 **What still depends on real time.** The explicit limits and the live verdicts have moved. But real peers have a real grace of 6 s, so a test that expects a complete report fails if its job gets no core for that long. `test_found_lives.py`, `test_early.py` and `test_old_answers.py` also place their steps by the clock, with margins of 0.1 to 4 s. Some MPI tests compare CPU times. They stay in the gate, as nothing else there covers them on real processes, and they passed in the run above.
 
+## What was and was not run
+
+| run | result | CPU |
+|---|---|---|
+| `unit`, on 91d9e291's programs | 2,449 passed. A second run took 1.7 s. | 38 min |
+| `e2e` and `faults`, as above | 1,106 passed | 80 min |
+| `asan`, stopped about two thirds of the way through | 1,837 passed and none failed. A shard of `peer` takes 90 to 150 s. | |
+| As a user without root or `micromamba`, on two cores, stopped early | 216 passed, 129 were skipped with a reason, and none failed. | |
+| The same user, on the tests that need an engine or root | 150 passed. One failed, as that copy's program still had the old version. | |
+| Samples of the soak | `live` 8 of 8, `seeds` 60 of 60, `faults` 2 of 2, `releases` 4 of 5 | |
+
+I feared that inline functions from the tests' `-Og` objects would slow the simulations under ASan. With the libraries linked first, five cases took 4.0 s against 3.9 s, so they do not.
+
+The failure in `releases` is new with 91d9e291 among the releases: after an upgrade, the old library's run expired less than 60 s after it was last heard. It was not traced, and the test is unchanged.
+
+The stage `tsan`, clang-tidy over all code, the soak's `timed`, `tsan`, `files`, `fuzz` and `drills`, and any whole run on 32 quiet cores were not run for this entry. The sums of CPU suggest about 16 minutes from a clean clone and about 6 after a change to the peer. Those are estimates, and so are the minutes that `scripts/test` announces. The lengths in `lengths.tsv` came from starved cores. I scaled those of the engines' tests by their CPU time, and copied TSan's from ASan's.
+
 ## Where each check went
 
 `gate-lists/` has the names of the tests at 91d9e291, and in the gate and the soak at 147374ae. Each `sim_KIND` is now several tests named `sim_KIND_from_SEED`. No fault scenario's limits, timing, workload or seed changed. `upgrade_faults.py` takes the last release, which is now 91d9e291.
