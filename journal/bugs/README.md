@@ -29,7 +29,7 @@ Each has a paragraph of its own, so that changes to two of them merge. When you 
 
 **1306.** On the page, a killed job "has just begun", its old green verdict returns as live, and a relaunched job reads as crashed. Open.
 
-**1310.** A healthy Flink job with asynchronous I/O is called a slow network whenever it is flat out. Open.
+**1310.** A healthy Flink job with asynchronous I/O is called a slow network whenever it is flat out. [Fixed](../where-the-harm-is.md). `user-pay-warm-up-*` no longer blames the network, but still fails on unconfirmed leads.
 
 **1311.** A healthy job that starts with a backlog pages as `starved`. Open.
 
@@ -37,21 +37,21 @@ Each has a paragraph of its own, so that changes to two of them merge. When you 
 
 **1313.** A restart of a healthy machine is advised while a job catches up, or after the fault has ended. Open.
 
-**1314.** The verdict hops among workers that share a disk, a process or a host. Open.
+**1314.** The verdict hops among workers that share a disk, a process or a host. [Fixed](../where-the-harm-is.md) for the four traces. A drill on a stalling RocksDB still has short leads.
 
 **1315.** More input is taken for a fault, and pages, though the job keeps up. Open.
 
 **1316.** A window is judged alone though the step is longer, which gives false pages and false all-clears. Open.
 
-**1317.** The verdict is `unexplained` beside one stage that has the whole path. Open.
+**1317.** The verdict is `unexplained` beside one stage that has the whole path. [Fixed](../where-the-harm-is.md).
 
-**1318.** A stage with too few tasks gets an all-clear, or advice to add workers, while most slots idle. Open.
+**1318.** A stage with too few tasks gets an all-clear, or advice to add workers, while most slots idle. [Fixed](../where-the-harm-is.md).
 
-**1319.** All-clears while checkpoints fail, while an executor has been throttled from the start, and while input comes ever later. The checkpoints are [fixed](../flink-measures.md). The rest is open.
+**1319.** All-clears while checkpoints fail, while an executor has been throttled from the start, and while input comes ever later. The checkpoints are [fixed](../flink-measures.md), and so is [the executor](../where-the-harm-is.md), from its first task on. The rest is open.
 
 **1320.** One host's slow network card is put down to the whole network, or to other hosts. Open.
 
-**1321.** Cache misses are called a slow executor. A Databricks log is refused. An idle GPU is counted as work. Open.
+**1321.** Cache misses are called a slow executor. A Databricks log is refused. An idle GPU is counted as work. [Fixed](../where-the-harm-is.md).
 
 **1322.** Flink's waits in delta joins, keyed asynchronous look-ups and asynchronous state are recorded as work. Fixed: [what the Flink agent did not measure](../flink-measures.md).
 
