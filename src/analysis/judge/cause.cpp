@@ -378,7 +378,7 @@ void find_cause(const Case& now, Finding& finding) {
   const bool in_machine =
       finding.cause != Cause::unknown &&
       std::ranges::count(std::span(kCauses).first(outside ? in_waits : kCauses.size() - 1), finding.cause) > 0;
-  if (in_machine && kind == Trouble::slow_operator && (finding.members == 1 || finding.on_one_machine)) {
+  if (in_machine && kind == Trouble::slow_operator && finding.members == 1) {
     finding.culprit = {Trouble::slow_worker, finding.witness.first};
     finding.pieces = {finding.witness};
   } else if (in_machine && kind == Trouble::slow_operator && !outside && !befalls_whole_stage(now, finding)) {

@@ -10,20 +10,6 @@ Ratio growth_of(const Stage& stage) {
   return ratio(busy, stage.usual_busy + 1);
 }
 
-// Results that come at random fall short of their usual rate by chance. Slower windows are not learnt, so the faster
-// ones tell how far.
-Ratio throughput_beyond_chance(const Case& now, Ratio throughput) {
-  Ratio spread = kOne;
-  for (const char* name : {"outputs", "messages"}) {
-    const auto series = now.before.job.series.find(name);
-    if (series == now.before.job.series.end() || series->second.trusted < kTrustAfter) continue;
-    const std::vector<std::int64_t>& rates = series->second.values;
-    spread = std::max(spread, ratio(quantile(rates, percent(90)), median(rates) + 1));
-  }
-  if (spread < kNotable) return throughput;
-  return std::max(throughput, std::min(kOne, times(throughput, times(spread, spread))));
-}
-
 // The others then get their work in fewer and larger runs, which without records look dearer. But they are no busier.
 bool waits_for_a_straggler(const Case& now, const Stage& stage, const Like& like) {
   const auto straggles = [&](const auto& entry) {
@@ -53,7 +39,7 @@ StageExcess::StageExcess(const Case& now, const Symptom& symptom, const std::map
     if (is_steady(stage) && stage.usual_busy > times(all, percent(2))) growths.push_back(growth_of(stage));
   }
   progress_ = growths.size() < 2 ? symptom.throughput.value_or(kOne) : std::ranges::min(growths);
-  if (!now.keeps_up) progress_ = std::max(progress_, throughput_beyond_chance(now, symptom.throughput.value_or(0)));
+  if (!now.keeps_up) progress_ = std::max(progress_, symptom.throughput.value_or(0));
 }
 
 // It runs in nearly every window, unlike a checkpoint.
@@ -112,15 +98,6 @@ std::optional<Finding> StageExcess::outline(const std::string& op) const {
     finding.excess = std::min(kOne, finding.excess + now_.of_job(instance.on_path, id));
     if (instance.busy > most) std::tie(most, finding.witness) = std::pair(instance.busy, piece);
   }
-  // Those that are as quick as ever have no part in a slowness.
-  const auto is_dearer = [&](const Instance& instance) {
-    return instance.cost >= times(times(stage.usual_cost, instance.dearer.usual), kNotable);
-  };
-  const bool dearer = most > 0 && is_dearer(stage.instances.at(finding.witness.first));
-  finding.on_one_machine = std::ranges::all_of(stage.instances, [&](const auto& other) {
-    return other.second.busy == 0 || (dearer && !is_dearer(other.second)) ||
-           now_.share_a_machine({other.first, kNobody}, finding.witness);
-  });
   return most > 0 && 2 * finding.members > stage.usual_workers ? std::optional(finding) : std::nullopt;
 }
 

@@ -74,22 +74,21 @@ struct Finding {
   // The part of the job's time that would go if it were as expected; how much of that it lacked in the job's recent
   // past, and when the job began; and the new part if the walk has missed it.
   Ratio excess = 0, fresh = 0, since_start = 0, off_path = 0;
-  Ratio next_in_line = 0;       // the excess of mild suspects on other machines, which would take a mild one's place
-  Ratio rival = 0;              // the largest new excess of any suspect, which has first claim to the job's harm
-  Ratio slowness = 0;           // the logarithm of how much longer than expected it takes
-  bool confirmed = false;       // the job has measurably lost time under it; otherwise it is a lead
-  Ratio cost = 0;               // the part of this window that its test puts down to it
-  bool guessed = false;         // no wait says that it is for this, so it can only be a lead
-  bool certain = false;         // it is the root of waits that are overdue, and needs no test
-  bool fitful = false;          // only some of a link's messages are late
-  bool on_one_machine = false;  // all of a stage's instances are
-  bool warming = false;         // its worker has been slow since it began, a moment ago
-  bool may_pass = false;        // it is not yet known to be more than one of the slow spells that machines have
-  bool computes = false;        // the time that it lost went on a core that is not slow
-  bool unlike_work = false;     // its runs may differ from those that they are set beside (same_work.hpp)
-  bool left_tasks = false;      // it is so slow that its like have taken over most of its tasks
-  bool by_signs = false;        // its process's vital signs measure its slowness (machines.hpp)
-  bool own_rival = false;       // its process has more of the job's threads at work than it has cores
+  Ratio next_in_line = 0;    // the excess of mild suspects on other machines, which would take a mild one's place
+  Ratio rival = 0;           // the largest new excess of any suspect, which has first claim to the job's harm
+  Ratio slowness = 0;        // the logarithm of how much longer than expected it takes
+  bool confirmed = false;    // the job has measurably lost time under it; otherwise it is a lead
+  Ratio cost = 0;            // the part of this window that its test puts down to it
+  bool guessed = false;      // no wait says that it is for this, so it can only be a lead
+  bool certain = false;      // it is the root of waits that are overdue, and needs no test
+  bool fitful = false;       // only some of a link's messages are late
+  bool warming = false;      // its worker has been slow since it began, a moment ago
+  bool may_pass = false;     // it is not yet known to be more than one of the slow spells that machines have
+  bool computes = false;     // the time that it lost went on a core that is not slow
+  bool unlike_work = false;  // its runs may differ from those that they are set beside (same_work.hpp)
+  bool left_tasks = false;   // it is so slow that its like have taken over most of its tasks
+  bool by_signs = false;     // its process's vital signs measure its slowness (machines.hpp)
+  bool own_rival = false;    // its process has more of the job's threads at work than it has cores
   bool direction_unsure = false, both_ways = false;
   Cause cause = Cause::unknown;
   Ratio cause_part = 0;  // of the witness's time, that the vital sign took

@@ -16,26 +16,6 @@ namespace {
 
 constexpr std::size_t kMostSuspects = 24;
 
-// Machines that have always been slow take turns on the path, so the worst of them stands for all.
-void pool_standing(std::vector<Finding>& suspects) {
-  for (auto worst = suspects.begin(); worst != suspects.end(); ++worst) {
-    for (Finding& other : std::span(worst + 1, suspects.end())) {
-      if (other.culprit.kind != Trouble::slow_worker || worst->culprit.kind != Trouble::slow_worker ||
-          other.slowness < times(worst->slowness, kAlike))
-        continue;
-      const Ratio later = std::min(other.excess, std::max(other.fresh, other.since_start));
-      const bool stands = is_standing(other);
-      const bool joins = is_standing(*worst) && stands && other.excess - later >= percent(1);
-      worst->excess = std::min(kOne, worst->excess + other.excess - later);
-      other.excess = later;
-      if (!stands || later + other.off_path >= kAllowance / 2) continue;
-      // What is left to it is chance, and no new fault.
-      std::tie(other.excess, other.fresh, other.since_start) = std::tuple(1, 0, 0);
-      if (joins && worst->pieces.size() < kMostSuspects) worst->pieces.push_back(other.witness);
-    }
-  }
-}
-
 // Where messages have always been long on their way, a worker that is newly and grossly slow is set beside the rest of
 // the path.
 void discount_old_flights(const Case& now, const Past& next, std::vector<Finding>& workers) {
@@ -48,23 +28,6 @@ void discount_old_flights(const Case& now, const Past& next, std::vector<Finding
     for (const auto field : {&Finding::excess, &Finding::fresh, &Finding::since_start})
       worker.*field = std::min(kOne, times(worker.*field, factor));
   }
-}
-
-// Work that a slow link keeps from one instance goes to the others. Returns whether a link took the blame for `skew`.
-bool credit_diversion(const Stage& stage, std::int64_t common, const Finding& skew, std::vector<Finding>& links) {
-  const auto is_spared = [&](int worker) {
-    const auto found = stage.instances.find(worker);
-    return found != stage.instances.end() && times(found->second.load, kNotable) < common &&
-           times(found->second.load, kGross) < stage.instances.at(skew.witness.first).load;
-  };
-  const auto link = std::ranges::find_if(links, [&](const Finding& late) {
-    const auto [from, to] = late.witness;
-    return late.evidence.value * kMicrosecond >= (late.fitful ? kLongPause : kScheduling) &&
-           is_standing(late) == is_standing(skew) && from != skew.witness.first && to != skew.witness.first &&
-           (is_spared(from) || is_spared(to));
-  });
-  if (link != links.end()) link->off_path += skew.fresh;
-  return link != links.end();
 }
 
 // A balancer gives up on a receiver whose answers no longer reach it, and the others get that work. A key that took all
@@ -225,16 +188,8 @@ std::vector<Finding> find_suspects(const Case& now, const Symptom& symptom, Past
   credit_rival_stage(now, work.stages);
   std::vector<Finding> suspects = explain(now, work.dearer);
   for (Finding& slow : suspects) slow.unlike_work |= may_be_unlike_work(now, slow, next.stages);
-  if (now.has_past()) pool_standing(suspects);
   discount_old_flights(now, next, suspects);
-  std::vector<Finding> in_links = explain(now, links);
-  std::map<std::string, std::int64_t> common_loads;  // once a stage, as it may have thousands of skews
-  std::erase_if(work.more, [&](const Finding& more) {
-    const Stage& stage = next.stages.at(more.op);
-    const auto [common, first] = common_loads.try_emplace(more.op);
-    if (first) common->second = quantile(Like(stage).load.values, percent(90));
-    return credit_diversion(stage, common->second, more, in_links);
-  });
+  const std::vector<Finding> in_links = explain(now, links);
   for (Finding& more : work.more) blame_abandoned_link(now, next, more);
   for (const std::vector<Finding>& more : {in_links, work.more, work.stages}) {
     suspects.insert(suspects.end(), more.begin(), more.end());
