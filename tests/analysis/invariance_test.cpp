@@ -22,7 +22,31 @@ Script stream_costing(const Cost& cost, Nanos every = ms(20)) {
   return Stream{.cost = cost, .every = every}.write(kInvariantWindows);
 }
 
+// Under back-pressure, each batch lies in its taker's queue for as long as the 20 before it take.
+Script queued_stream(const Cost& cost) {
+  constexpr WorkerId kTakers = 4;
+  constexpr std::size_t kQueue = 20;
+  Script script(2 * kTakers);
+  for (WorkerId id = 0; id < kTakers; ++id) {
+    const WorkerId source = kTakers + id;
+    std::vector<Nanos> taken;
+    for (Nanos now = ms(2); now < kInvariantWindows * kSecond; now += cost(id, now) + id) taken.push_back(now);
+    for (std::size_t batch = 0; batch < taken.size(); ++batch) {
+      const Nanos sent = batch < kQueue ? kHop * static_cast<Nanos>(batch) / 2 + 1 : taken[batch - kQueue] + kHop;
+      script.run(source, sent - 1, "read", 100);
+      script.message(source, sent, id, taken[batch]);
+      script.add(source, sent, Kind::wait_on, id);
+      script.add(id, taken[batch], Kind::output);
+      script.run(id, taken[batch], "score", 100);
+    }
+  }
+  return script;
+}
+
 const NamedJob kNamedJobs[]{
+    {"QueuedStream", [] { return queued_stream([](WorkerId id, Nanos) { return ms(30 + id); }); }},
+    {"QueuedStreamWithAStraggler",
+     [] { return queued_stream([](WorkerId id, Nanos now) { return slowed_if(id == 2, now, ms(30), 3); }); }},
     {"HealthyStream", [] { return stream_costing([](WorkerId, Nanos) { return ms(10); }); }},
     {"OverloadedStream", [] { return stream_costing([](WorkerId id, Nanos) { return ms(84 + id); }); }},
     {"StreamWithAStraggler",

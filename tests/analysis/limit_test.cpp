@@ -57,6 +57,18 @@ TEST(Limit, TheWorkThatFollowsAJobsStartUpIsNotNewToIt) {
     EXPECT_THAT(report["verdict"]["text"], Not(HasSubstr("new to the job")));
 }
 
+// Its shard may be larger than its records show.
+TEST(Limit, AWorkerThatIsDearerFromAStagesFirstRunsDrawsNoRestart) {
+  const auto work = [](WorkerId id, Nanos now) {
+    std::vector<Piece> pieces{{"scan", ms(20), 100}};
+    if (now >= ms(10'000)) pieces.push_back({"join", id == 3 ? ms(40) : ms(2), 100});
+    return pieces;
+  };
+  const std::vector<Json> all = Ranks{work}.play(30);
+  EXPECT_EQ(all.back()["verdict"].value("worker", -1), 3);
+  for (const Json& report : all) EXPECT_FALSE(report["verdict"].value("restart_helps", false));
+}
+
 // Each token is a run. From 20 s, one rank in each step generates five times as many, at the usual speed.
 TEST(Limit, AStageWhoseRunsHaveBecomeUnevenIsNamed) {
   int step = -1;
