@@ -141,12 +141,15 @@ HOLDUP_API void holdup_withdraw_closed_ends(uint32_t flush_ms);
  * own. Any thread may make these calls, which take a lock. They return 1, or 0 with the reason in holdup_error. */
 enum holdup_dismissal { HOLDUP_STOPPED, HOLDUP_LOST };
 /* One process, whose workers' numbers are among the `count` from `first` on, may have work from now. Call this before
- * it is given any. It must open one of those workers as it starts, or `first` is missing. A repeat does nothing. */
+ * it is given any. It must open one of those workers as it starts, or `first` is missing. A repeat does nothing.
+ * The block names that process for good: one that is given out again in the same run is listed as missing. */
 HOLDUP_API int holdup_vouch(holdup_job* job, uint32_t first, uint32_t count);
+/* The same for a process that another coordinator may have vouched for, with exactly this block. */
+HOLDUP_API int holdup_adopt(holdup_job* job, uint32_t first, uint32_t count);
 /* The process whose block has this number was stopped on purpose, which is no fault, or was lost. Reports stop waiting
- * for it. The first reason stands, and a number in no block is ignored. A clean close stops all that are left. */
+ * for it. The first reason stands, and a number in no block is ignored. A clean close ends the wait for the rest. */
 HOLDUP_API int holdup_dismiss(holdup_job* job, uint32_t worker, int reason);
-/* From now this handle vouches for every other process that has work. Vouch first for those that already exist. */
+/* From now this handle vouches for every other process that has work. Adopt first those that already exist. */
 HOLDUP_API int holdup_coordinate(holdup_job* job);
 
 /* Vital signs. The library samples the kernel's by itself, unless the job is paced; an adapter adds the others. */

@@ -144,6 +144,7 @@ class Job {
   Relay relay() { return Relay(holdup_relay_open(get())); }
 
   bool vouch(std::uint32_t first, std::uint32_t count = 1) { return holdup_vouch(get(), first, count) != 0; }
+  bool adopt(std::uint32_t first, std::uint32_t count = 1) { return holdup_adopt(get(), first, count) != 0; }
   bool dismiss(std::uint32_t number, holdup_dismissal reason) { return holdup_dismiss(get(), number, reason) != 0; }
   bool coordinate() { return holdup_coordinate(get()) != 0; }
 

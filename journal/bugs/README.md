@@ -9,17 +9,23 @@ Each has a paragraph of its own, so that changes to two of them merge. When you 
 
 **301, 305, 822.** A restore from disk images was not told from a power cut. Fixed by [an explicit command](../restoring.md), with `CopiesInTurn.LoseNothingSilentlyIfNobodySaysThatTheyWereRestored`, `Recovery.OfFiveADiskImageFromTheMomentOfAPromotionNeedsAnOperatorsWord` and `test_backups.py`.
 
+**309, 1105.** A new coordinator hid a process, and so did a close after which all fell silent. [Fixed](../one-rule-for-complete.md), with `ReusedBlock.*` and `Coordinated.OrOneThatFellSilentWithAllTheOthers`.
+
 **924, 1015, 1198, 1262.** Drains did not end. Fixed, as [the peers that stay decide](../drains.md). Their expected failures in `UnsoundDisks` and `PinOnADiskThatHangs` now pass.
 
 **1067.** More than a slice's stated limit could be acknowledged. Fixed, by [stating the limit that holds](1067-a-slices-limit-is-each-holders.md). `SliceLimit.*` reaches it.
+
+**1102, 1104, 1110, 1112.** Vouches were listed without need. [Fixed](../one-rule-for-complete.md), as the matching and the doubts are gone. `Coordinated.AFailoverCostsOnlyTheWindowsInWhichTheCoordinatorIsMissing` and `Attend.AVouchThatAClocksJumpHasMovedIsNotOwedAgain` check it.
 
 **1161.** The cluster was Healthy beside pins with one copy. Fixed, as [a pin is kept twice or not at all](../pins-twice-or-not-at-all.md), with `Overfull.*` and `FullShelf.StatusCountsThePinsThatNoOtherQuotaHasRoomFor`.
 
 **1183.** A full disk shortened a third peer's history. [Fixed](1183-a-full-disk-seconded-the-floor.md), with `sim_upkeep_1420400106` and `Rooms.AFullDiskSecondsNothingThatLargerPeersCouldHold`.
 
-**1301.** A process restarts cleanly and its successor cannot reach the cluster. Every later report is `complete`. Open.
+**1264.** A step in the peers' dates hid a successor's failure. [Fixed](../one-rule-for-complete.md), with `Roster.AnEndDoesNotHideALaterFailureWhateverTheClocksSay`.
 
-**1302.** An elastic job with no coordinator forgets a cut-off process after 60 s, and then gives `complete` all-clears. Open.
+**1301.** A process restarts cleanly and its successor cannot reach the cluster. Every later report is `complete`. [Fixed](../one-rule-for-complete.md), with `Unrecorded.*`.
+
+**1302.** An elastic job with no coordinator forgets a cut-off process after 60 s, and then gives `complete` all-clears. [Fixed](../one-rule-for-complete.md), with `Roster.AnElasticProcessThatIsCutOffIsListedUntilItIsHeard`.
 
 **1303.** Ctrl-C, SIGHUP, a container's stop, and a clean exit during a restart of the peers page as crashes. Open.
 
@@ -94,10 +100,9 @@ These are open, the worst of each kind first.
 
 | bug | what is left |
 |---|---|
-| 309, 1105 | False `complete`. A new coordinator repeats an earlier vouch's block and means another process, which is listed for only 60 s. Or all processes fall silent after their coordinator has closed, and only some return. |
 | 343, 344, 348, 960, 963, 1002, 1003, 1064, 1121, 1195, 1197, 1242 | False all-clears or clean ends: small or gradual losses, an elastic job's lost sinks, 344's cut in SQL and its stop under high availability, mpi4py's `sys.exit` and `finally`, two forms of Flink's requests, one of `sigwait`, and Dask keys that name a tenant. |
 | 331, 332, 334 to 337, 339 to 342, 345, 346, 519, 812, 964, 965, 967, 977, 1027, 1040, 1122, 1185, 1196 | Wrong or late answers, and pages for healthy jobs. Two of 96 traces miss the bar. No fix of 1122, 1185 or 1196 has been tried. |
-| 1102, 1104, 1110, 1112, 1193 | Processes are listed without need, after coordinators overlap, a coordinator's clock jumps, or a hello comes after a stop. |
+| 1193 | A process is listed without need if its hello comes after its stop. |
 | 1191, 1244 | On a coroutine's stack, data can be taken for a call of `exit`. Very short Dask tasks with keys of their own are slowed, which has no expected failure. |
 | 465, 1120 | A SIGTERM from `pthread_kill`, or from `raise` in code that is not linked with the library, reads as a crash, which it did not in 2a8abeb7. The way that a stop is told rests on behaviour that Linux does not promise, and has run on one kernel. A closed standard stream looks open. |
 | 314, 319, 321 to 325, 327 to 330, 624, 628, 943 | Late reports and needless shedding. 322 to 325 and 327 to 329 have not been run again. 318 did not show. |

@@ -39,6 +39,7 @@ class Backend {
   // These return what was done, in words, and throw Error if it was refused.
   virtual std::string administer(peer::Order order, const std::string& peer) = 0;
   virtual std::string accept_pace(const std::string& job) = 0;
+  virtual std::string dismiss_workers(const std::string& job, const std::set<WorkerId>& workers) = 0;
 
   Holes holes;
 };

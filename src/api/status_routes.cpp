@@ -6,6 +6,7 @@
 
 #include "api/pin_store.hpp"
 #include "api/routes.hpp"
+#include "base/limits.hpp"
 #include "peer/margin.hpp"
 
 namespace holdup::api {
@@ -124,12 +125,17 @@ Response post_order(const Call& call) {
     return body.contains(name) && body[name].is_string() ? body[name].get<std::string>() : "";
   };
   const bool accepts = text("order") == "accept" && !text("job").empty();
-  if (!is_json || (!accepts && (!kOrders.contains(text("order")) || text("peer").empty()))) {
+  const auto is_worker = [](const Json& each) { return each.is_number_unsigned() && each < kWorkerNumbers; };
+  const bool dismisses = text("order") == "dismiss" && !text("job").empty() && body.contains("workers") &&
+                         body["workers"].is_array() && std::ranges::all_of(body["workers"], is_worker);
+  if (!is_json || (!accepts && !dismisses && (!kOrders.contains(text("order")) || text("peer").empty()))) {
     throw Refusal(Code::bad_request, R"(send {"order": "drain", "remove" or "give-up", "peer": "HOST:PORT"}, )"
-                                     R"(or {"order": "accept", "job": "NAME"}, as application/json)");
+                                     R"({"order": "accept", "job": "NAME"}, )"
+                                     R"(or {"order": "dismiss", "job": "NAME", "workers": [7]}, as application/json)");
   }
   try {
     Backend& backend = call.services.backend;
+    if (dismisses) return json_response({{"done", backend.dismiss_workers(text("job"), body["workers"])}});
     return json_response({{"done", accepts ? backend.accept_pace(text("job"))
                                            : backend.administer(kOrders.at(text("order")), text("peer"))}});
   } catch (const Error& error) {

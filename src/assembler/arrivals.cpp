@@ -1,7 +1,6 @@
 #include "assembler/arrivals.hpp"
 
 #include <algorithm>
-#include <ranges>
 
 #include "assembler/vouching.hpp"
 #include "segment/envelope.hpp"
@@ -85,24 +84,23 @@ struct Assurance {
 
   void add(const cluster::Run& run, const cluster::Turnout& turnout, WindowId window) {
     coordinated &= !turnout.coordinators.empty();
-    const Vouching vouching(run, turnout, window);
-    const auto is_dismissed = [&](cluster::Handle handle, const auto& workers) {
-      return std::ranges::all_of(workers, [&](WorkerId worker) { return vouching.is_leaving(handle, worker); });
+    const Vouching vouching(run, run.vouches, turnout, window);
+    const auto is_dismissed = [&](WorkerId worker) {
+      return vouching.dismissal_of(worker) != nullptr && vouching.covers(worker);
     };
     for (const auto& [id, source] : run.sources) {
-      if (!is_dismissed({id, source.began}, source.workers)) continue;
+      if (!std::ranges::all_of(source.workers, is_dismissed)) continue;
       dismissed.insert(id);
       if (source.heard_until != 0 && !turnout.sources.contains(id)) gone.insert(id);
     }
     for (const auto& [id, presence] : turnout.sources) {
-      const auto workers = std::views::keys(presence.opened);
-      if (is_dismissed({id, presence.began}, workers)) dismissed.insert(id);
+      if (std::ranges::all_of(presence.workers, is_dismissed)) dismissed.insert(id);
       any_stranger |= !turnout.coordinators.contains(id) &&
-                      !std::ranges::all_of(workers, [&](WorkerId worker) { return vouching.covers(worker); });
+                      !std::ranges::all_of(presence.workers, [&](WorkerId worker) { return vouching.covers(worker); });
     }
-    for (const cluster::Vouched* vouched : vouching.owed())
-      (vouching.dismissal_of(*vouched) != nullptr ? any_leaving : any_owed) = true;
-    any_owed |= vouching.has_fresh_doubt();
+    for (const Vouching::Entry* owed : vouching.owed()) {
+      if (owed->is_stated || owed->vouch.has_left()) (owed->vouch.is_dismissed() ? any_leaving : any_owed) = true;
+    }
   }
 
   bool coordinated = true;

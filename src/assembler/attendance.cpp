@@ -12,15 +12,19 @@ namespace {
 
 // So that a launch which comes back still knows which of its workers had finished.
 constexpr std::size_t kRunsRemembered = 4;
-// One that has vouched for a process that is still owed is remembered for longer.
-constexpr std::size_t kOwingRunsRemembered = 32;
+
+// A life is kept while a source still states it, so that an old life cannot pass for its worker's latest.
+void forget_lives(Run& run) {
+  std::set<WorkerId> stated;
+  for (const auto& [id, source] : run.sources) stated.insert(source.workers.begin(), source.workers.end());
+  for (auto& [worker, life] : run.lives) life.written_off |= life.state == LifeState::expired;
+  std::erase_if(run.lives, [&](const auto& entry) { return !entry.second.is_lost() && !stated.contains(entry.first); });
+}
 
 // Takes out the sources that have left, and puts the present run first.
 void tidy_table(RollCall& call) {
-  for (auto& [i, vouching] : call.vouchings) {
-    for (const auto& [id, known] : call.runs()[i].sources) {
-      if (call.showings.at(id).drops_out) vouching.note_loss({id, known.began}, known.workers);
-    }
+  for (const auto& [id, showing] : call.showings) {
+    if (showing.departs) call.note_exit(showing.run, call.source(id));
   }
   for (Run& run : call.runs()) {
     std::erase_if(run.sources, [&](const auto& entry) { return call.leaves(entry.first); });
@@ -36,17 +40,22 @@ void tidy_table(RollCall& call) {
       }
     }
   }
-  // The first windows of a long outage are never planned, so the last one may lie far back.
-  const Nanos outage = call.fenced.belated ? call.start - window_start(call.fenced.previous) : 0;
   for (const auto& [i, vouching] : call.vouchings) {
-    vouching.store(call.runs()[i], i == call.analysed_run, outage);
-    close_accounts(call.runs()[i], call.turnouts.at(i), !call.result.table.has_sources());
+    Run& run = call.runs()[i];
+    vouching.store(run, i == call.analysed_run);
+    for (auto& [first, vouched] : run.vouches) {
+      if (call.before.ordered_out.contains(first) && !std::exchange(vouched.answered, true)) call.expired.insert(first);
+    }
+    forget_lives(run);
   }
   std::rotate(call.runs().begin(), call.runs().begin() + static_cast<std::ptrdiff_t>(call.analysed_run),
               call.runs().begin() + static_cast<std::ptrdiff_t>(call.analysed_run) + 1);
-  for (std::size_t i = call.runs().size() - 1; i >= kRunsRemembered; --i) {
-    if (call.runs()[i].sources.empty() && (call.runs()[i].vouches.empty() || i >= kOwingRunsRemembered))
-      call.runs().erase(call.runs().begin() + static_cast<std::ptrdiff_t>(i));
+  for (std::size_t i = call.runs().size() - 1; i > 0; --i) {
+    Run& run = call.runs()[i];
+    if (!run.sources.empty() || std::ranges::count(call.result.table.absent, run.launch, &Run::launch) > 0) continue;
+    run.vouches.clear();
+    run.untracked.reset();
+    if (i >= kRunsRemembered) call.runs().erase(call.runs().begin() + static_cast<std::ptrdiff_t>(i));
   }
   call.analysed_run = 0;
   call.expired.merge(bound_workers(call.runs()));
@@ -60,9 +69,10 @@ void finish(RollCall& call) {
   if (empty >= call.fenced.lease) empty = kLeaseWindows;
   const bool any_running = std::ranges::any_of(
       call.current().lives, [](const auto& entry) { return entry.second.state == LifeState::running; });
-  call.result.reported = !call.fenced.segments.empty() || !call.silent.empty() || !call.refused.empty() ||
-                         !call.replaced.empty() || !call.missed.empty() || any_running ||
-                         (!call.lost.empty() && was_mourned);
+  const bool lists_any = !call.silent.empty() || !call.refused.empty() || !call.replaced.empty();
+  const bool may_run = !call.showings.empty() || call.before.has_sources();
+  call.result.reported = !call.fenced.segments.empty() || (lists_any && may_run) || !call.missed.empty() ||
+                         !call.result.expired.empty() || any_running || (!call.lost.empty() && was_mourned);
   tidy_table(call);
   call.result.over = !call.result.table.has_sources() && !(call.current().has_lost_lives() && empty < kLeaseWindows);
 
@@ -95,7 +105,7 @@ void check_invariants(const cluster::SourceTable& table) {
       HOLDUP_ASSERT(life.state != LifeState::running || run.sources.contains(life.source));
     }
   }
-  for (const Run& run : table.replaced) {
+  for (const Run& run : table.absent) {
     for (const auto& [id, source] : run.sources) HOLDUP_ASSERT(seen.insert(id).second && !table.departed.contains(id));
   }
 }
@@ -106,15 +116,17 @@ Attendance take(const cluster::SourceTable& table, const FencedWindow& fenced) {
   hear_statements(call);
   trace_segments(call);
   hear_stops(call);
+  note_relaunches(call);
   hear_coordinators(call);
   choose_run(call);
   set_segments_aside(call);
   list_undelivered(call);
   list_shed(call);
-  expire(call);
-  list_replaced(call);
+  stop_waiting(call);
+  list_absent(call);
   count_generation(call);
   name_version(call);
+  follow_orders(call);
   list_lives(call);
   list_owed(call);
   note_vanishing(call);

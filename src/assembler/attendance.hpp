@@ -1,18 +1,22 @@
 // The whole of the membership rule, as one pure function: (source table, fenced window) -> (next table, who is listed).
 //
-// A report lists
+// The table is the job's *roster*. A window is complete only if every member has delivered it, and a report lists
 //  1. the workers of each source that has no watermark in the window, even ended ones, as it may have reopened them;
 //  2. each worker with a named segment that is absent, or with a segment that no watermark names;
-//  3. each declared worker that never started, or whose latest life failed or expired; in an elastic launch,
-//     each that elastic_run.hpp says is owed;
-//  4. each worker with a segment that is set aside, as only one launch, and one source of each worker, is analysed;
-//  5. the workers of each source that has been replaced, in a way that accuses none of them.
-// The analysis adds those whose own segments tell of drops. A segment that its watermark says was shed is absent for a
-// known reason, so its worker is listed with the count of its events, and not as silent.
+//  3. each declared worker that never started, or whose latest life failed or was cut off;
+//  4. the first worker of each vouch that no source has answered (vouching.hpp);
+//  5. each worker with a segment that is set aside, as only one launch, and one source of each worker, is analysed.
+// A source joins by its hello or its vouch. It leaves by its goodbye, its launcher's or its coordinator's word, proof
+// of its exit, an operator's order, or a new launch of its job or of all its workers. Time only ends the wait for it.
+// tests/model/roster.pml checks this rule.
+//
+// The analysis adds the workers whose own segments tell of drops, and those that others' events show to have run. A
+// segment that its watermark says was shed is absent for a known reason, so its worker is listed with the count of its
+// events, and not as silent.
 //
 // So these hold:
 //  - Every fenced segment is analysed or set aside, and its events are counted either way.
-//  - From its hello until a report announces its expiry, a source's events are all counted, or it is listed.
+//  - From its hello until a report announces that it has left, a source's events are all counted, or it is listed.
 //  - The report that first hears of a source's worker has it under `missed` if earlier windows may lack its events.
 //  - Rules 1 and 2 list no source that delivered everything.
 #pragma once
@@ -25,10 +29,9 @@
 
 namespace holdup::assembler {
 
-// A source expires after so many windows with nothing of it. A job that has died is reported for as long.
-inline constexpr std::uint32_t kLeaseWindows = 60;
-// If younger sources have all its workers, it is replaced at once. If older ones have, it is first waited for a little
-// longer than the grace. One that is replaced expires early only by its dismissal, or on proof that it has died.
+using cluster::kLeaseWindows;
+// A silent source is absent at once if younger sources have all its workers. If older ones have, it is first waited for
+// a little longer than the grace.
 inline constexpr std::uint32_t kSpareLeaseWindows = 10;
 
 struct FencedWindow {
@@ -55,7 +58,8 @@ struct Attendance {
   // Has the generation, its workers, and all that is listed. The rest is left for the sealer.
   analysis::WindowSpec spec;
   std::map<segment::Key, std::uint16_t> set_aside;  // and in which slices
-  std::vector<wire::SourceId> expired, replaced;    // in this window
+  std::vector<wire::SourceId> expired,
+      replaced;  // that left the roster with no goodbye in this window, or became absent
   bool begins_generation = false;
   bool reported = false;  // a window in which nothing ran, and nothing can be missing, has no report
   bool over = false;      // no later window will have one, unless a source says hello

@@ -4,6 +4,8 @@
 #include <numeric>
 #include <set>
 
+#include "assembler/vouching.hpp"
+
 namespace holdup::assembler {
 namespace {
 
@@ -18,21 +20,22 @@ class BareRollCall {
       : fenced_(fenced), start_(window_start(fenced.window)), end_(start_ + kWindowLength), result_{.table = table} {}
 
   Attendance take() && {
-    for (std::vector<Run>* runs : {&table().runs, &table().replaced}) {
+    for (std::vector<Run>* runs : {&table().runs, &table().absent}) {
       for (const Run& run : *runs) {
         for (const auto& [id, source] : run.sources) {
           known_.insert(id);
           listed_.insert(source.workers.begin(), source.workers.end());
-          if (runs == &table().replaced) replaced_workers_ += source.workers.size();
+          if (runs == &table().absent) absent_workers_ += source.workers.size();
         }
       }
     }
     for (const Statement& statement : fenced_.statements) hear(statement);
     for (const Statement& statement : fenced_.statements) note_newcomer(statement);
-    for (std::vector<Run>* runs : {&table().runs, &table().replaced}) {
-      for (Run& run : *runs) let_leave(run);
+    for (std::vector<Run>* runs : {&table().runs, &table().absent}) {
+      for (Run& run : *runs) let_leave(run, runs == &table().absent);
     }
-    std::erase_if(table().replaced, [](const Run& run) { return run.sources.empty(); });
+    for (auto& [launch, id, source] : long_silent_) absent_from(launch)[id] = std::move(source);
+    std::erase_if(table().absent, [](const Run& run) { return run.sources.empty(); });
     std::erase_if(table().departed, [&](const auto& entry) { return entry.second <= fenced_.window; });
     finish();
     return std::move(result_);
@@ -40,6 +43,11 @@ class BareRollCall {
 
  private:
   cluster::SourceTable& table() { return result_.table; }
+
+  std::map<SourceId, cluster::Source>& absent_from(const wire::Launch& launch) {
+    const auto found = std::ranges::find(table().absent, launch, &Run::launch);
+    return (found != table().absent.end() ? *found : table().absent.emplace_back(Run{.launch = launch})).sources;
+  }
 
   void hear(const Statement& statement) {
     if (statement.kind == Statement::Kind::refusal) return;
@@ -71,23 +79,13 @@ class BareRollCall {
                                      stated.state == LifeState::running ? LifeState::failed : stated.state,
                                      stated.began, std::min(stated.until, end_)};
       cluster::LatestLife& latest = run.lives.try_emplace(stated.worker, life).first->second;
-      if (latest.source == goodbye.source || (latest.until != 0 && latest.until <= life.until)) latest = life;
+      if (latest.source == goodbye.source || (latest.until != 0 && life.state != LifeState::ended)) latest = life;
     }
   }
 
   void note_vouch(Run& run, const wire::Vouch& vouch) {
     listed_.insert(vouch.first);
-    const auto [first, last] = run.vouches.equal_range(vouch.first);
-    const auto known = std::find_if(first, last, [&](const auto& entry) {
-      return entry.second.vouch.began == vouch.began && entry.second.vouch.serial == vouch.serial;
-    });
-    if (known != last) {
-      if (vouch.is_dismissed()) known->second.vouch = vouch;
-    } else if (run.vouches.size() < kMaxWorkers) {
-      run.vouches.emplace(vouch.first, cluster::Vouched{vouch});
-    } else {
-      run.untracked = {vouch.first, end_, end_ + wire::kVouchRemembered};
-    }
+    run.vouches.size() < kMaxWorkers ? void(learn(run.vouches, vouch, start_)) : run.lose_track(vouch.first);
   }
 
   void note_newcomer(const Statement& statement) {
@@ -95,31 +93,26 @@ class BareRollCall {
       return;
     std::set<WorkerId> workers;
     for (const wire::Life& life : statement.lives) workers.insert(life.worker);
-    if (replaced_workers_ >= kMaxWorkers) return expired_.merge(workers);
-    replaced_workers_ += workers.size();
-    std::vector<Run>& replaced = table().replaced;
-    const auto found = std::ranges::find(replaced, statement.launch, &Run::launch);
-    Run& run = found != replaced.end() ? *found : replaced.emplace_back(Run{.launch = statement.launch});
-    run.sources[statement.source] = {.began = statement.began,
-                                     .process = statement.process,
-                                     .workers = {workers.begin(), workers.end()},
-                                     .heard_until = end_,
-                                     .version = statement.version,
-                                     .whereabouts = statement.whereabouts};
+    if (absent_workers_ >= kMaxWorkers) return table().runs.front().lose_track(*workers.begin());
+    absent_workers_ += workers.size();
+    absent_from(statement.launch)[statement.source] = {.began = statement.began,
+                                                       .process = statement.process,
+                                                       .workers = {workers.begin(), workers.end()},
+                                                       .heard_until = end_,
+                                                       .version = statement.version,
+                                                       .whereabouts = statement.whereabouts};
   }
 
-  void let_leave(Run& run) {
+  void let_leave(Run& run, bool is_absent) {
     for (auto each = run.sources.begin(); each != run.sources.end();) {
       auto& [id, source] = *each;
       if (source.heard_until == 0 && !heard_.contains(id)) source.heard_until = start_;
       source.silent_windows =
           heard_.contains(id) ? 0 : source.silent_windows + (fenced_.adds_to(source.silent_windows) ? 1 : 0);
-      const bool expires = source.silent_windows >= fenced_.lease;
-      if (expires) {
-        result_.expired.push_back(id);
-        expired_.insert(source.workers.begin(), source.workers.end());
-      }
-      each = expires || stopped_.contains(id) || table().departed.contains(id) ? run.sources.erase(each) : ++each;
+      source.silent_windows = std::min(source.silent_windows, kLeaseWindows);
+      const bool has_left = stopped_.contains(id) || table().departed.contains(id);
+      if (!has_left && source.is_long_silent() && !is_absent) long_silent_.emplace_back(run.launch, id, source);
+      each = has_left || (source.is_long_silent() && !is_absent) ? run.sources.erase(each) : ++each;
     }
     for (auto& [worker, life] : run.lives) {
       if (life.state != LifeState::running || run.sources.contains(life.source)) continue;
@@ -154,11 +147,10 @@ class BareRollCall {
     std::uint32_t& empty = table().empty_windows;
     empty = !fenced_.segments.empty() ? 0 : std::min(empty + (fenced_.deliverable ? 1 : 0), kLeaseWindows);
     const bool mourns = run.has_lost_lives() && empty < kLeaseWindows;
-    result_.reported = !listed_.empty() || mourns || fenced_.given_up;
+    result_.reported = may_run_ || !fenced_.segments.empty() || mourns || fenced_.given_up;
     result_.over = !table().has_sources() && !mourns;
     for (WorkerId worker = 0; worker < run.launch.workers; ++worker) listed_.insert(worker);
     for (const auto& [worker, life] : run.lives) listed_.insert(worker);
-    std::ranges::sort(result_.expired);
 
     analysis::WindowSpec& spec = result_.spec;
     spec.stated = true;
@@ -170,17 +162,18 @@ class BareRollCall {
     spec.handed_over = table().reopened;
     spec.refused.assign(listed_.begin(), listed_.end());
     std::ranges::set_difference(listed_, aside, std::back_inserter(spec.replaced));
-    spec.expired.assign(expired_.begin(), expired_.end());
     spec.missed.assign(missed_.begin(), missed_.end());
   }
 
   const FencedWindow& fenced_;
   const Nanos start_, end_;
   Attendance result_;
+  const bool may_run_ = table().has_sources() || !fenced_.statements.empty();
   std::set<SourceId> known_, heard_;
   std::map<SourceId, LifeState> stopped_;
-  std::set<WorkerId> listed_, expired_, missed_;
-  std::size_t replaced_workers_ = 0;
+  std::set<WorkerId> listed_, missed_;
+  std::vector<std::tuple<wire::Launch, SourceId, cluster::Source>> long_silent_;
+  std::size_t absent_workers_ = 0;
 };
 
 }  // namespace

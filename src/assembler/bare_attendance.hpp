@@ -2,9 +2,9 @@
 //
 // It decides nothing about who delivered what: the window's events are only counted, and every worker that the table, a
 // statement or a segment knows of is listed. Of the window's statements, it keeps those that are not made again:
-//  - A new source goes among the replaced, so it is listed until it is heard again or expires.
-//  - A source leaves by its goodbye, its stop or its ordinary expiry.
-//  - Vouches and dismissals are noted, and the next attendance matches them with processes.
+//  - A new source goes among the absent, so it is listed until it is heard again or leaves.
+//  - A source leaves by its goodbye or its launcher's word.
+//  - Vouches and dismissals are noted, and the next attendance acts on them.
 #pragma once
 
 #include "assembler/attendance.hpp"

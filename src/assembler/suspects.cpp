@@ -26,7 +26,7 @@ const Suspects::Neighbours& Suspects::neighbours_of(const cluster::Job* job, std
   if (index.table.lock() != job->table) {
     index = {job->table};
     std::ranges::for_each(job->table->runs, add);
-    std::ranges::for_each(job->table->replaced, add);
+    std::ranges::for_each(job->table->absent, add);
   }
   const auto found = index.machines.find(machine);
   return found == index.machines.end() ? kNobody : found->second;

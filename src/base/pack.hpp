@@ -11,6 +11,13 @@
 
 namespace holdup {
 
+// Keeps the place of a field that stored values have, and that is no longer read.
+struct Unused {
+  void msgpack_pack(auto& packer) const { packer.pack_nil(); }
+  void msgpack_unpack(const msgpack::object& /*any*/) {}
+  bool operator==(const Unused&) const = default;
+};
+
 template <class T>
 std::string pack(const T& value) {
   struct Sink {

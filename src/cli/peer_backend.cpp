@@ -163,6 +163,10 @@ std::string PeerBackend::administer(peer::Order order, const std::string& peer) 
   return wire::run_blocking(loop_, scope_, [this, order, peer] { return carry_out(order, peer); });
 }
 
+std::string PeerBackend::dismiss_workers(const std::string& job, const std::set<WorkerId>& workers) {
+  return wire::run_blocking(loop_, scope_, [this, job, workers] { return node_.dismiss_workers(job, workers); });
+}
+
 std::string PeerBackend::accept_pace(const std::string& job) {
   return wire::run_blocking(loop_, scope_, [this, job] { return node_.accept_pace(job); });
 }

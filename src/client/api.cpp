@@ -218,6 +218,10 @@ int holdup_vouch(holdup_job* job, uint32_t first, uint32_t count) {
   return as_coordinator(job, [&](Coordination& coordination) { coordination.vouch(first, count); });
 }
 
+int holdup_adopt(holdup_job* job, uint32_t first, uint32_t count) {
+  return as_coordinator(job, [&](Coordination& coordination) { coordination.vouch(first, count, true); });
+}
+
 int holdup_dismiss(holdup_job* job, uint32_t worker, int reason) {
   return as_coordinator(job, [&](Coordination& coordination) {
     if (reason != HOLDUP_STOPPED && reason != HOLDUP_LOST) {

@@ -1,19 +1,20 @@
 // Who is in a job: its launches, their sources, and each worker's latest life, as of the last window that was decided.
-// Only assembler::take_attendance changes it, apart from a job's opening. It stays the same from window to window
-// while every source delivers and no life begins or ends, and so is seldom written.
+// Only assembler::take_attendance changes it, apart from a job's opening and an operator's order. It stays the same
+// from window to window while every source delivers and no life begins or ends, and so is seldom written.
 //
-// A source is active while its watermarks arrive, and silent otherwise. It leaves the table by its goodbye, or expires.
-// A silent source whose workers others have taken is *replaced*: it is out of its run until it is heard again, so
-// nothing waits for it and it has no say in launches or generations. It is still listed, as it may be running.
+// It is the job's roster. A source is active while its watermarks arrive, and silent otherwise. One that has long been
+// silent, or whose workers others have taken, is *absent*: it is out of its run until it is heard again, so nothing
+// waits for it and it has no say in launches or generations. It is listed until it leaves the roster (attendance.hpp).
 //
 // Invariants:
 //  - There is at least one run, and the first is the one that is analysed.
-//  - A source is in one run at most, or else among the replaced, and then is not among the departed.
+//  - A source is in one run at most, or else among the absent, and then is not among the departed.
 //  - A life that is running belongs to a source of its run.
 #pragma once
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <set>
 #include <vector>
 
@@ -22,6 +23,9 @@
 namespace holdup::cluster {
 
 using wire::SourceId;
+
+// A source is waited for through so many windows with nothing of it. A job that has died is reported for as long.
+inline constexpr std::uint32_t kLeaseWindows = 60;
 
 struct Source {
   Nanos began = 0;
@@ -35,12 +39,15 @@ struct Source {
   WindowId resumes_with = 0;         // as its hellos say; 0 once that window has come
   std::set<WorkerId> unstated;       // those of its workers that are known only from their segments
   wire::Whereabouts whereabouts;
-  Nanos died_by = 0;        // if another source has seen that its process has exited
-  bool should_run = false;  // as it last stated, unless that has lapsed
+  Nanos died_by = 0;              // if another source has seen that its process has exited
+  bool should_run = false;        // as it last stated, unless that has lapsed
+  std::uint64_t lives_heard = 0;  // the greatest serial that it has stated
+  bool superseded = false;        // while it was silent, its workers or its job were launched anew
 
+  bool is_long_silent() const { return silent_windows >= kLeaseWindows; }
   bool operator==(const Source&) const = default;
   MSGPACK_DEFINE(began, process, workers, heard_until, silent_windows, member, set_aside, version, resumes_with,
-                 unstated, whereabouts, died_by, should_run)
+                 unstated, whereabouts, died_by, should_run, lives_heard, superseded)
 };
 
 struct LatestLife {
@@ -48,55 +55,27 @@ struct LatestLife {
   wire::LifeState state = wire::LifeState::running;
   Nanos began = 0;
   Nanos until = 0;           // as in wire::Life, but 0 if it was running as the window closed
-  bool written_off = false;  // in an elastic run: it was cut short, and a report has said that it is listed no longer
+  bool written_off = false;  // it was cut short, and a report has said that it is listed no longer
+  std::uint64_t serial = 0;  // as in wire::Life
 
   bool is_lost() const { return !written_off && state != wire::LifeState::running && state != wire::LifeState::ended; }
   bool operator==(const LatestLife&) const = default;
-  MSGPACK_DEFINE(source, state, began, until, written_off)
+  MSGPACK_DEFINE(source, state, began, until, written_off, serial)
 };
-
-// Identifies a job handle. A handle may have several sources, and they all state the same beginning.
-struct Handle {
-  SourceId source = 0;  // any of them
-  Nanos began = 0;      // 0 if it is not known
-
-  bool is(Handle other) const {
-    return source != 0 && (source == other.source || (began != 0 && began == other.began));
-  }
-  bool operator==(const Handle&) const = default;
-  MSGPACK_DEFINE(source, began)
-};
-
-// What the statements of an elastic source show of whose vouch it is (assembler/vouching.hpp).
-struct Presence {
-  Nanos began = 0;
-  WindowId first_window = 0;         // as in wire::Statement
-  Nanos left = 0;                    // when its last life stopped, if it has said goodbye
-  std::map<WorkerId, Nanos> opened;  // when the earliest life that is stated of each worker began
-
-  bool operator==(const Presence&) const = default;
-  MSGPACK_DEFINE(began, first_window, left, opened)
-};
-using Presences = std::map<SourceId, Presence>;
 
 // A process that a coordinator has vouched for.
 struct Vouched {
   wire::Vouch vouch;
-  Nanos orphaned_at = 0;  // since when no coordinator has stated it, unless it is dismissed; or 0
-  bool answered = false;  // its process is in the run, or has said goodbye
-  bool written_off = false;
-  Handle process;             // has no source until one is matched with the vouch
-  Nanos opened = 0;           // when that opened its first worker in the block
-  Nanos sure_from = 0;        // if it leaves before this, it may have been the block's earlier user
-  bool has_stand_in = false;  // is set afresh for each window. Format 3 stored another flag in its place
-  bool came_back = false;     // its process was heard again after it had been written off
-  Nanos doubted_until = 0;    // if its process had an earlier vouch, and another process may be meant
-  Nanos outages = 0;  // for how long the cluster has been away while it was orphaned, and unanswered or in doubt
+  bool answered = false;     // its process has been heard, or an operator has dismissed it
+  bool written_off = false;  // it is dismissed, and is listed no longer
+  bool came_back = false;    // its process was heard again after that
+  bool exited = false;       // its process is known to have
+  bool superseded = false;   // as a source is
+  Unused unused;
 
-  bool was_heard() const { return answered || process.source != 0; }
   bool operator==(const Vouched&) const = default;
-  MSGPACK_DEFINE(vouch, orphaned_at, answered, written_off, has_stand_in, process, opened, sure_from, came_back,
-                 doubted_until, outages)
+  MSGPACK_DEFINE(vouch, unused, answered, written_off, unused, unused, unused, unused, came_back, unused, unused,
+                 exited, superseded)
 };
 using Vouches = std::multimap<WorkerId, Vouched>;  // by the first worker of each
 
@@ -110,10 +89,13 @@ struct Run {
   Vouches vouches;
   bool coordinated = false;  // in the last window
   std::optional<wire::Untracked> untracked;
-  Presences leavers;        // that have said goodbye since all the run's sources were last active
+  Unused unused;
   bool should_run = false;  // any of its sources should, or should have when one was last heard
 
-  Handle handle_of(SourceId id) const { return {id, sources.contains(id) ? sources.at(id).began : 0}; }
+  // It can no longer keep the process with this worker on its roster, so its reports stay partial until then.
+  void lose_track(WorkerId worker, Nanos until = wire::Untracked::kForGood) {
+    untracked = untracked.value_or(wire::Untracked{worker}).with({worker, 0, until});
+  }
   // That it declared, or that are running if it is elastic.
   std::uint32_t workers() const { return launch.is_elastic() ? running() : launch.workers; }
   std::uint32_t running() const {
@@ -124,7 +106,7 @@ struct Run {
     return std::ranges::any_of(lives, [](const auto& entry) { return entry.second.is_lost(); });
   }
   bool operator==(const Run&) const = default;
-  MSGPACK_DEFINE(launch, began, sources, lives, broken_at, vouches, coordinated, untracked, leavers, should_run)
+  MSGPACK_DEFINE(launch, began, sources, lives, broken_at, vouches, coordinated, untracked, unused, should_run)
 };
 
 struct SourceTable {
@@ -133,11 +115,17 @@ struct SourceTable {
   std::map<SourceId, WindowId> departed;  // with the last window under which a hello of theirs may be filed
   std::uint32_t empty_windows = 0;        // in a row, up to a bound, with no segment though one could have come
   bool reopened = false;                  // the job was closed, and no generation has begun since
-  std::vector<Run> replaced;              // each has only a launch, and at least one source
+  std::vector<Run> absent;                // each has only a launch, and at least one source
+  std::set<WorkerId> ordered_out;         // by an operator, since the last window
 
   const Run& current() const { return runs.front(); }
+  // Leaving out those that have been silent for too long to keep the job open.
   bool has_sources() const {
-    return !replaced.empty() || std::ranges::any_of(runs, [](const Run& run) { return !run.sources.empty(); });
+    const auto has_recent = [](const Run& run) {
+      return !std::ranges::all_of(std::views::values(run.sources), &Source::is_long_silent);
+    };
+    return std::ranges::any_of(absent, has_recent) ||
+           std::ranges::any_of(runs, [](const Run& run) { return !run.sources.empty(); });
   }
   // Whether every source is active and yet a worker could join, so the next window is likely to wait out the grace.
   bool awaits_only_workers() const {
@@ -146,7 +134,7 @@ struct SourceTable {
            (current().launch.is_elastic() ? !current().coordinated : current().running() < current().launch.workers);
   }
   bool operator==(const SourceTable&) const = default;
-  MSGPACK_DEFINE(generation, runs, departed, empty_windows, reopened, replaced)
+  MSGPACK_DEFINE(generation, runs, departed, empty_windows, reopened, absent, ordered_out)
 };
 
 }  // namespace holdup::cluster

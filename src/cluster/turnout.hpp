@@ -9,13 +9,19 @@ namespace holdup::cluster {
 // the past is true whether or not it was acknowledged, and to miss it only makes a report later or partial.
 struct Hindsight {
   std::vector<wire::Vouch> vouches;  // that were made or dismissed after the window
-  Presences newcomers;               // the processes that recorded nothing until after it
+  std::set<WorkerId> newcomers;      // a worker of each process that recorded nothing until after it
   MSGPACK_DEFINE(vouches, newcomers)
+};
+
+struct Presence {
+  WindowId first_window = 0;  // as in wire::Statement
+  std::set<WorkerId> workers;
+  MSGPACK_DEFINE(first_window, workers)
 };
 
 struct Turnout {
   wire::Launch launch;
-  Presences sources;
+  std::map<SourceId, Presence> sources;
   std::set<SourceId> coordinators;  // throughout the window
   std::vector<wire::Vouch> vouches;
   Hindsight hindsight;
@@ -24,8 +30,6 @@ struct Turnout {
   void add(const wire::Statement& statement);
   void add(const Turnout& other);
 };
-
-void merge(Presences& into, SourceId id, const Presence& presence);
 
 // Adds one if there is none.
 Turnout& turnout_of(std::vector<Turnout>& all, const wire::Launch& launch);

@@ -50,9 +50,9 @@ std::string notice_for(const cluster::SourceTable& table, wire::SourceId id) {
     if (source == run.sources.end()) continue;
     if (run.untracked) {
       return fmt::format(
-          "the job is over its limit of {} processes that are vouched for or were lately dismissed, so its reports are "
-          "partial",
-          kMaxWorkers);
+          "the job has had too many silent or dismissed processes to list, so its reports are partial. Worker {} "
+          "stands for them",
+          run.untracked->worker);
     }
     if (!source->second.set_aside) continue;
     if (run.launch.run != present.run && run.began < table.current().began) return "a later run of this job has begun";

@@ -74,17 +74,15 @@ std::vector<cluster::Turnout> OpenStream::turnouts(WindowId window) const {
       cluster::Hindsight& hindsight = cluster::turnout_of(all, later.launch).hindsight;
       if (hindsight.vouches.size() >= kHindsightVouches) continue;
       std::ranges::copy_if(later.vouches, std::back_inserter(hindsight.vouches), is_later);
-      // A newcomer answers for the window's vouch only once its coordinator has told who has had the block since.
+      // Every poll carries the newcomers, so they are only those that the window could be waiting for.
       std::map<WorkerId, wire::Vouch> blocks;
       for (const wire::Vouch& vouch : later.vouches) {
         if (vouch.began < window_start(window + 1)) blocks[vouch.first] = vouch;
       }
-      const auto has_old_vouch = [&](const auto& opened) {
-        return wire::find_block(blocks, opened.first) != blocks.end();
-      };
       for (const auto& [id, presence] : later.sources) {
-        if (presence.first_window > window && std::ranges::any_of(presence.opened, has_old_vouch))
-          cluster::merge(hindsight.newcomers, id, presence);
+        const WorkerId worker = *presence.workers.begin();
+        if (presence.first_window > window && wire::find_block(blocks, worker) != blocks.end())
+          hindsight.newcomers.insert(worker);
       }
     }
   }

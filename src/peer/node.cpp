@@ -9,6 +9,7 @@
 #include "assembler/registrar.hpp"
 #include "assembler/second_launches.hpp"
 #include "cluster/acceptance.hpp"
+#include "cluster/dismissal.hpp"
 #include "early/keeper.hpp"
 #include "holder/intake.hpp"
 #include "holder/scout.hpp"
@@ -308,6 +309,10 @@ void Node::check(Order order, const wire::Address& peer) const { impl_->membersh
 
 wire::Task<std::string> Node::administer(Order order, wire::Address peer) {
   return impl_->membership.administer(order, std::move(peer));
+}
+
+wire::Task<std::string> Node::dismiss_workers(std::string job, std::set<WorkerId> workers) {
+  return cluster::dismiss_workers(impl_->context, std::move(job), std::move(workers));
 }
 
 wire::Task<std::string> Node::accept_pace(std::string job) {

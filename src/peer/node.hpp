@@ -62,6 +62,7 @@ class Node {
   void check(Order order, const wire::Address& peer) const;
   wire::Task<std::string> administer(Order order, wire::Address peer);
   wire::Task<std::string> accept_pace(std::string job);
+  wire::Task<std::string> dismiss_workers(std::string job, std::set<WorkerId> workers);
 
  private:
   struct Impl;

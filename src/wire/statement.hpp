@@ -64,8 +64,6 @@ enum class LifeState : std::uint8_t {
   terminated,  // as failed, but its process was told to stop
 };
 
-// Of all the lives that any source states for a worker, the one with the greatest `until` is its latest.
-//
 // To take an end back, state the life again as `failed`, with the same times. That cannot touch a life that ran later.
 // After a goodbye, a new source does so, and its only statement is a goodbye.
 struct Life {
@@ -75,12 +73,14 @@ struct Life {
   Nanos until = 0;  // when it ended or failed; if it runs, the end of the watermark's window, or the hello's present
   // How many windows earlier the source first opened the worker, leaving out lives that it has ceased to state.
   std::optional<std::uint32_t> earlier_windows;
+  // Counts the source's lives from 1, and orders them. It is 0 for another source's life, which `began` identifies.
+  std::uint64_t serial = 0;
 
   // A source whose relay has lost sends of a worker that it never opened names the worker with no times.
   bool was_lived() const { return until > 0; }
   WindowId first_window() const { return earlier_windows ? window_at(began) - *earlier_windows : 0; }
   bool operator==(const Life&) const = default;
-  MSGPACK_DEFINE(worker, state, began, until, earlier_windows)
+  MSGPACK_DEFINE(worker, state, began, until, earlier_windows, serial)
 };
 
 // The segments that were cut under one key in one window. A life has none before its first slice, and that is no gap.

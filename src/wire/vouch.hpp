@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <limits>
 
 #include "base/pack.hpp"
 #include "base/units.hpp"
@@ -14,30 +15,34 @@ enum class Dismissal : std::uint8_t {
   lost,
 };
 
-// Peers forget a vouch this long after its dismissal, or after its coordinator last stated it.
+// A process that runs for so long after its dismissal shows that its coordinator does not know the whole job.
 inline constexpr Nanos kVouchRemembered = 60 * kSecond;
 
 // One process, which numbers its workers within a block of its own, may have work from `began` until it is dismissed.
+// The block is its name, which no other process of the launch ever has.
 struct Vouch {
   WorkerId first = 0;
   std::uint32_t count = 0;
   Nanos began = 0;  // in cluster time
   Dismissal dismissal = Dismissal::none;
   Nanos until = 0;           // when it was dismissed
-  std::uint32_t serial = 0;  // among its coordinator's. With `first` and `began`, it identifies the vouch
-  bool released = false;     // it was dismissed only because its coordinator closed the job
-  // When its coordinator began to coordinate, if that came first. The process is then none that existed by that time.
-  Nanos coordinated_from = 0;
+  std::uint32_t serial = 0;  // counted from a random number, to tell two vouches for one block apart
+  bool released = false;     // its coordinator closed the job. That ends the wait for the process, which may run on
+  Unused unused;
+  bool adopted = false;  // it is for the process that another coordinator has vouched for, if any has
 
   bool covers(WorkerId worker) const { return worker - first < count; }
   bool is_dismissed() const { return dismissal != Dismissal::none; }
+  bool has_left() const { return is_dismissed() && !released; }
   bool was_stopped() const { return dismissal == Dismissal::stopped; }
   bool operator==(const Vouch&) const = default;
-  MSGPACK_DEFINE(first, count, began, dismissal, until, serial, released, coordinated_from)
+  MSGPACK_DEFINE(first, count, began, dismissal, until, serial, released, unused, adopted)
 };
 
-// Stands for vouches that were too many to keep. The windows from `from` to `until` list this worker of one of them.
+// Stands for processes that were too many to keep. The windows from `from` to `until` list this worker of one of them.
 struct Untracked {
+  static constexpr Nanos kForGood = std::numeric_limits<Nanos>::max();
+
   WorkerId worker = 0;
   Nanos from = 0, until = 0;
 

@@ -240,6 +240,12 @@ TEST(Routes, OrdersReachTheBackend) {
   EXPECT_THAT([&] { order("accept"); }, refuses(Code::bad_request));
   EXPECT_THAT(peer.client().post("/api/v1/orders", {{"order", "accept"}, {"job", "j"}}, kPatience),
               HasSubstr("accepted j"));
+  const auto dismiss = [&](const Json& workers) {
+    return peer.client().post("/api/v1/orders", {{"order", "dismiss"}, {"job", "j"}, {"workers", workers}}, kPatience);
+  };
+  EXPECT_THAT(dismiss({7, 8}), HasSubstr("dismissed 2 of j"));
+  for (const Json& bad : {Json(7), Json({-1, 2}), Json({1, "2"}), Json({1, 1ULL << 31U})})
+    EXPECT_THAT([&] { dismiss(bad); }, refuses(Code::bad_request));
   EXPECT_THAT([&] { peer.get("/api/v1/orders"); }, refuses(Code::method_not_allowed));
 }
 

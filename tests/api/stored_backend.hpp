@@ -65,6 +65,9 @@ class StoredBackend : public api::Backend {
     return "draining " + peer;
   }
   std::string accept_pace(const std::string& job) override { return "accepted " + job; }
+  std::string dismiss_workers(const std::string& job, const std::set<WorkerId>& workers) override {
+    return "dismissed " + std::to_string(workers.size()) + " of " + job;
+  }
 
   std::vector<peer::Lease> leases() {
     const std::scoped_lock lock(mutex_);

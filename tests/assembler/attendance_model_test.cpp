@@ -125,7 +125,7 @@ class Search {
     if (spoke) truth.unacknowledged_from = kForEver;
     const bool closed = source.closes(window) && (arrival == Arrival::all || arrival == Arrival::watermark);
     const bool lost = !source.recorded(window).empty() && arrival != Arrival::all && arrival != Arrival::segments;
-    if (truth.registered && (lost || !closed)) {
+    if (truth.registered && (lost || !closed) && (result.reported || !result.over)) {
       EXPECT_TRUE(listed) << "a registered source is neither whole nor listed";
     }
     if (lost) truth.unacknowledged_from = std::min(truth.unacknowledged_from, window);

@@ -28,8 +28,7 @@ TEST_F(Attend, ASourceWithNoWatermarkIsListedWithItsEndedWorkers) {
   EXPECT_TRUE(is_complete(1));
   EXPECT_THAT(at(1).spec.ended, ElementsAre(1));
   EXPECT_THAT(at(2).spec.silent, ElementsAre(1));
-  EXPECT_THAT(at(1 + kLeaseWindows).spec.expired, ElementsAre(1));
-  EXPECT_TRUE(is_complete(2 + kLeaseWindows));
+  EXPECT_THAT(at(3 * kLeaseWindows).spec.silent, ElementsAre(1));
 }
 
 TEST_F(Attend, ASegmentThatIsNamedButAbsentListsOnlyItsWorker) {
@@ -130,7 +129,9 @@ class EndTakenBack : public Attend {
     add(kPair, {{0}});
     add(kPair, {{1, 0, 5}}, 5);
     const ScriptedSource again{9, kPair, {{1, 0, 5, LifeState::failed}}};
-    file(3, again.state(Kind::goodbye, 3, 40, 3));
+    wire::Statement goodbye = again.state(Kind::goodbye, 3, 40, 3);
+    goodbye.lives.front().serial = 0;
+    file(3, goodbye);
   }
 };
 

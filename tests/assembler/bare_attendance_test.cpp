@@ -24,13 +24,12 @@ TEST_F(Attend, ItMayBeAJobsFirst) {
   for (const int window : {0, 1, 2, 3}) EXPECT_EQ(at(window).spec.generation, 1);
 }
 
-TEST_F(Attend, ASourceThatOnlyABareAttendanceHeardIsListedUntilItExpires) {
+TEST_F(Attend, ASourceThatOnlyABareAttendanceHeardIsListedUntilItIsHeardAgain) {
   add({}, {{0}});
   lose(add({}, {{7, 25}}), 3, 70);
   bare = {2, 2};
-  EXPECT_THAT(at(61).spec.refused, ElementsAre(7));
-  EXPECT_THAT(at(62).spec.expired, ElementsAre(7));
-  EXPECT_TRUE(is_complete(63));
+  for (int window = 3; window <= 70; ++window) EXPECT_THAT(at(window).spec.silent, ElementsAre(7)) << window;
+  EXPECT_TRUE(is_complete(71));
 }
 
 TEST_F(Attend, SoIsAProcessThatWasVouchedForOnlyThere) {

@@ -9,9 +9,9 @@ namespace {
 // Its windows from 4 to 99 lie too far back to be planned. The coordinator is last heard before it, in window 1.
 TEST(Outage, WindowsThatItSkipsDoNotAgeAnUnansweredVouch) {
   constexpr int kBack = 400;
-  const ScriptedSource coordinator{.id = 1, .lives{{0}}, .killed = 20};
-  const ScriptedSource successor{.id = 2, .lives{{0, kBack * kSlicesPerWindow}}};
-  Attendance last{.table = table_of_new_job({})};
+  const ScriptedSource coordinator{.id = 1, .launch{"a"}, .lives{{0}}, .killed = 20};
+  const ScriptedSource successor{.id = 2, .launch{"a"}, .lives{{0, kBack * kSlicesPerWindow}}};
+  Attendance last{.table = table_of_new_job({"a"})};
   for (int window = 0, previous = -1; window < kBack + 70; previous = window, window += window == 3 ? 97 : 1) {
     FencedWindow fenced = empty_window(window);
     fenced.previous = kFirstWindow + previous;
@@ -20,15 +20,12 @@ TEST(Outage, WindowsThatItSkipsDoNotAgeAnUnansweredVouch) {
       fenced.statements.back().vouches = {{.first = 20, .count = 10, .began = time_at(1)}};
     successor.deliver(fenced, Arrival::all, window);
     last = take_attendance(last.table, fenced);
-    if (window < kBack + 55) {
-      ASSERT_THAT(last.spec.silent, testing::Contains(20)) << window;
-    }
+    ASSERT_THAT(last.spec.silent, testing::Contains(20)) << window;
   }
-  EXPECT_THAT(last.spec.silent, testing::IsEmpty());
 }
 
 // The block's earlier user still runs, so it cannot be told whether the second coordinator's process has been heard.
-TEST(Outage, NorDoesItAgeAVouchThatIsInDoubt) {
+TEST(Outage, NorDoesItAgeAVouchThatIsContested) {
   constexpr int kAway = 10, kBack = 80;
   const std::vector<ScriptedSource> sources{{.id = 1, .lives{{0, 0, 25}}, .goodbye = 25},
                                             {.id = 2, .lives{{20, 5}}},
@@ -43,7 +40,7 @@ TEST(Outage, NorDoesItAgeAVouchThatIsInDoubt) {
       fenced.statements.back().vouches = {{.first = 20,
                                            .count = 10,
                                            .began = from + kSliceLength * static_cast<Nanos>(source.id),
-                                           .coordinated_from = from}};
+                                           .serial = static_cast<std::uint32_t>(source.id)}};
     }
     last = take_attendance(last.table, fenced);
     if (window >= 5) {

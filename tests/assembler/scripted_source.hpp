@@ -63,6 +63,7 @@ struct ScriptedSource {
       const bool stopped = life.to < slice;
       latest[life.worker] = {life.worker, stopped ? life.outcome : wire::LifeState::running, time_at(life.from),
                              stopped ? time_at(life.to) + kSliceLength / 2 : time_at(slice)};
+      latest[life.worker].serial = &life - lives.data() + 1;
     }
     for (const auto& [worker, life] : latest) statement.lives.push_back(life);
     if (kind != wire::Statement::Kind::hello) statement.segments = recorded(window);

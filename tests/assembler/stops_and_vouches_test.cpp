@@ -1,5 +1,4 @@
 // What stops and coordinators' vouches do to a window's attendance.
-#include "analysis/open_bugs.hpp"
 #include "assembler/attendance_fixture.hpp"
 
 namespace holdup::assembler {
@@ -65,7 +64,7 @@ TEST_F(Attend, AStopIsListedThoughASuccessorTakesOverAndExcusesNoFailureOfThat) 
   EXPECT_THAT(at(3).spec.silent, ElementsAre(1));
 }
 
-TEST_F(Attend, AVouchIsOwedAgainIfItsBlocksEarlierUserIsStopped) {
+TEST_F(Attend, AVouchIsNotAnsweredByTheStopOfItsBlocksEarlierUser) {
   add({}, {{0}});
   const wire::SourceId earlier = add({}, {{100}}, kForEver, 45);
   stop(earlier, 45);
@@ -74,14 +73,15 @@ TEST_F(Attend, AVouchIsOwedAgainIfItsBlocksEarlierUserIsStopped) {
   for (int window = 0; window < 8; ++window) {
     tampers[window] = [=, stops = tampers[window]](FencedWindow& fenced) {
       for (wire::Statement& each : fenced.statements) {
-        if (each.source != earlier) each.vouches = {released, {100, 8, start + 3 * kSecond}};
+        if (each.source != earlier)
+          each.vouches = {released, {.first = 100, .count = 8, .began = start + 3 * kSecond, .serial = 1}};
       }
       if (stops) stops(fenced);
     };
   }
   EXPECT_THAT(at(3).spec.silent, IsEmpty());
   EXPECT_THAT(at(3).spec.refused, ElementsAre(100));
-  EXPECT_THAT(at(7).spec.silent, ElementsAre(100));
+  EXPECT_THAT(at(7).spec.refused, ElementsAre(100));
 }
 
 TEST_F(Attend, VouchesThatComeAndGoByTheThousandLeaveTheTableSmallAndTheReportsPartial) {
@@ -94,34 +94,20 @@ TEST_F(Attend, VouchesThatComeAndGoByTheThousandLeaveTheTableSmallAndTheReportsP
     };
   }
   EXPECT_LT(pack(at(11).table).size(), 2 * kMiB);
-  EXPECT_FALSE(is_complete(30));
-  EXPECT_TRUE(is_complete(80));
+  for (int window = 0; window <= 16; ++window) EXPECT_FALSE(is_complete(window)) << window;
+  EXPECT_TRUE(is_complete(30));
 }
 
-TEST_F(Attend, AVouchThatAClocksJumpHasMovedIsNotInDoubt) {
-  add({}, {{0}});
-  add({}, {{20, 5}});
-  for (int window = 0; window <= 9; ++window) {
-    const int step = window < 5 ? 0 : 40;
-    tampers[window] = [step](FencedWindow& fenced) {
-      fenced.statements.front().vouches = {
-          {.first = 20, .count = 10, .began = time_at(4 + step), .serial = 1, .coordinated_from = time_at(1 + step)}};
-    };
-  }
-  EXPECT_TRUE(is_complete(9));
-}
-
-TEST_F(Attend, NorIsItOwedIfItsProcessHadFinished) {
+TEST_F(Attend, AVouchThatAClocksJumpHasMovedIsNotOwedAgain) {
   add({}, {{0}});
   add({}, {{20, 5, 25}}, 25);
   for (int window = 0; window <= 9; ++window) {
     const int step = window < 5 ? 0 : 40;
     tampers[window] = [step](FencedWindow& fenced) {
-      fenced.statements.front().vouches = {
-          {.first = 20, .count = 10, .began = time_at(4 + step), .serial = 1, .coordinated_from = time_at(1 + step)}};
+      fenced.statements.front().vouches = {{.first = 20, .count = 10, .began = time_at(4 + step), .serial = 1}};
     };
   }
-  EXPECT_OPEN_BUG(1112, at(9).spec.silent, IsEmpty());
+  EXPECT_TRUE(is_complete(9));
 }
 
 TEST_F(Attend, AProcessThatWasToldToStopSaysSo) {

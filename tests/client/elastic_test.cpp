@@ -110,7 +110,7 @@ struct ElasticSource : testing::Test {
     return unpack<wire::Statement>(segment::contents_of(envelope.view()));
   }
 
-  Vouches vouches;
+  Vouches vouches{[] { return 1; }};
   wire::Deaths deaths;
   Source source{{.source = 1}, kFirst, vouches, deaths};
 };

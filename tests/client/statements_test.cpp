@@ -86,11 +86,11 @@ TEST_F(Stating, EveryWindowHasAWatermarkEvenWhileAllWorkersRest) {
   ASSERT_THAT(watermarked(), ElementsAre(0, 1, 2, 3));
   const std::vector<Statement> marks = cluster.statements(kWatermark);
   const Nanos began = window_start(first);
-  EXPECT_THAT(marks[0].lives, ElementsAre(wire::Life{0, LifeState::running, began, began + kSecond, 0}));
+  EXPECT_THAT(marks[0].lives, ElementsAre(wire::Life{0, LifeState::running, began, began + kSecond, 0, 1}));
   EXPECT_THAT(marks[0].segments, ElementsAre(wire::Recorded{0, life.incarnation, wire::Recorded::kEverySlice}));
   EXPECT_THAT(marks[1].segments, ElementsAre(wire::Recorded{0, life.incarnation, 0b1111}));
   EXPECT_THAT(marks[3].segments, IsEmpty());
-  EXPECT_THAT(marks[3].lives, ElementsAre(wire::Life{0, LifeState::ended, began, began + 13 * kSliceLength + 7, 0}));
+  EXPECT_THAT(marks[3].lives, ElementsAre(wire::Life{0, LifeState::ended, began, began + 13 * kSliceLength + 7, 0, 1}));
 }
 
 TEST_F(Stating, AWatermarkWaitsForItsSegmentsAndStatesTheLivesOfItsOwnWindow) {

@@ -1,6 +1,6 @@
 """A job's process for steering.py, which obeys lines such as "open 1", "end 1" and "tasks 1" on its input.
 
-As a coordinator it also obeys "coordinate 0", and "vouch 10", "stopped 10" and "lost 10" for a block of ten numbers.
+As a coordinator it also obeys "coordinate 0", and "vouch 10", "adopt 10", "stopped 10" and "lost 10" for ten numbers.
 """
 
 import select
@@ -25,8 +25,8 @@ def main() -> None:
                 order, number = line.split()[0], int(line.split()[1])
                 if order == b"coordinate":
                     job.coordinate()
-                elif order == b"vouch":
-                    job.vouch(number, 10)
+                elif order in (b"vouch", b"adopt"):
+                    (job.vouch if order == b"vouch" else job.adopt)(number, 10)
                 elif order in (b"stopped", b"lost"):
                     job.dismiss(number, lost=order == b"lost")
                 elif order == b"end":

@@ -1,5 +1,6 @@
 """Jobs that declare no workers, on real processes. The tests in tests/peer have the exact windows and times."""
 
+import signal
 import subprocess
 import time
 from collections.abc import Iterator
@@ -73,13 +74,44 @@ def test_a_coordinator_tells_scaling_from_loss(cluster: Cluster, start: Start, t
     assert "byte-identical" in replay.stdout
 
 
+def test_an_operator_dismisses_a_process_that_nobody_else_knows_to_have_gone(cluster: Cluster, start: Start) -> None:
+    start(0).do("open 0")
+    paused = start(0).do("open 7", "open 8")
+    cluster.wait_for_report("job", lambda report: report["complete"] and working(report) == [0, 7, 8])
+    assert "lists no worker as silent" in cluster.run("dismiss", "--job=job").stderr
+    paused.child.send_signal(signal.SIGSTOP)
+    cluster.wait_for_report("job", lambda report: working(report) == [0] and not report["complete"])
+    refused = cluster.run("dismiss", "--job=job", "--worker=0")
+    assert refused.returncode == 2 and "worker 0" in refused.stderr
+    assert "Dismissed: 7." in cluster.run("dismiss", "--job=job", "--worker=7").stdout
+    assert cluster.wait_for_report("job", lambda report: "expired" in report)["expired"] == [7, 8]
+    cluster.wait_for_report("job", lambda report: report["complete"] and working(report) == [0])
+    paused.child.send_signal(signal.SIGCONT)
+    cluster.wait_for_report("job", lambda report: report.get("missed") == [7, 8])
+
+
+def test_a_successor_adopts_the_processes_that_it_takes_over(cluster: Cluster, start: Start) -> None:
+    driver = start(0).do("open 0", "coordinate 0")
+    scale_up(start, driver, 10)
+    await_prompt_report(cluster, [0, 10])
+    driver.child.kill()
+    successor = start(0).do("open 0", "adopt 10", "coordinate 0")
+    await_prompt_report(cluster, [0, 10])
+    successor.do("stopped 10", "vouch 10")
+    reused = cluster.wait_for_report(
+        "job", lambda report: any(each.get("replaced") for each in report["missing"] if each["worker"] == 10)
+    )
+    assert not reused["complete"]
+
+
 def test_a_clean_shutdown_harms_nobody(cluster: Cluster, start: Start) -> None:
     driver = start(0).do("open 0", "coordinate 0")
     executor = scale_up(start, driver, 10)
     await_prompt_report(cluster, [0, 10])
     driver.finish()
+    killed_at = time.time()
     executor.child.kill()
-    last = cluster.wait_for_report("job", lambda report: 10 in report.get("expired", []))
+    last = cluster.wait_for_report("job", lambda report: 10 in listed(report) and report["end_ms"] > killed_at * 1000)
     assert last["missing"] == [{"worker": 10, "reason": "silent", "terminated": True}]
     peer = cluster.peers[0]
     wait_for(lambda: peer.reports("job", last["window"]), "the last report on that peer")

@@ -200,8 +200,8 @@ class JobCheck:
             linked = after["previous"] == before["digest"] or (begins and not after["previous"])
             if not linked or after["generation"] < before["generation"]:
                 yield Violation("chain", f"window {after['window']} does not follow window {before['window']}")
-            # A job whose sources have all expired has no reports until one returns, and that says what it missed.
-            expired = before.get("expired") and not self.is_anyone_owed_after(before["window"])
+            # A job whose sources have all long been silent has no reports until one returns and says what it missed.
+            expired = before["missing"] and not self.is_anyone_owed_after(before["window"])
             told_from = after.get("missed_from", after["window"]) if expired else after["window"]
             gap = range(before["window"] + 1, told_from)
             yield from self.not_skipped((self.owed_windows if begins else active).intersection(gap), after["window"])

@@ -234,7 +234,7 @@ def replace_crashed(history: History, listed_until: int) -> None:
         recount(history, window, EVENTS, listed=True)
 
 
-def expire(history: History, silent_windows: int, announced: bool, told: bool) -> None:
+def expire(history: History, silent_windows: int, listed_to_the_end: bool, told: bool) -> None:
     """Both processes are cut off after window 101 and listed in so many reports. The next window has none."""
     skipped = 102 + silent_windows
     lost = EVENTS * (silent_windows + 1)
@@ -247,7 +247,7 @@ def expire(history: History, silent_windows: int, announced: bool, told: bool) -
         history.reports[str(window)].update(complete=False, missing=missing, events=0, workers=rows)
     omit(history, skipped)
     begin_generation(history, skipped + 1)
-    history.reports[str(skipped - 1)]["expired"] = [0, 1] * announced
+    history.reports[str(skipped - 1)]["missing"] *= listed_to_the_end
     history.reports[str(skipped + 1)].update(missed=[0, 1], missed_from=102 if told else skipped + 1)
 
 
@@ -418,13 +418,16 @@ def test_the_limits_on_delay_are_sharp(steps: list[Doctor], limit_s: float) -> N
 
 
 @pytest.mark.parametrize(
-    "silent_windows, announced, told, allowed",
+    "silent_windows, listed_to_the_end, told, allowed",
     [(60, True, True, True), (59, True, True, False), (60, False, True, False), (60, True, False, False)],
 )
-def test_only_a_full_expiry_excuses_a_gap(silent_windows: int, announced: bool, told: bool, allowed: bool) -> None:
+def test_only_a_full_expiry_excuses_a_gap(
+    silent_windows: int, listed_to_the_end: bool, told: bool, allowed: bool
+) -> None:
     history = honest(range(100, 166))
-    expire(history, silent_windows, announced, told)
-    assert {violation.rule for violation in check(history, Expect())[0]} == (set() if allowed else {"skipped"})
+    expire(history, silent_windows, listed_to_the_end, told)
+    rules = {violation.rule for violation in check(history, Expect())[0]}
+    assert rules == (set() if allowed else {"skipped"} if listed_to_the_end else {"skipped", "unlisted", "malformed"})
 
 
 @pytest.mark.parametrize("name", ALLOWED)

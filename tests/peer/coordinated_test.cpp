@@ -1,5 +1,4 @@
 // Elastic jobs whose coordinator vouches for processes and dismisses them.
-#include "analysis/open_bugs.hpp"
 #include "peer/elastic_fixture.hpp"
 
 namespace holdup::peer {
@@ -60,11 +59,13 @@ TEST_F(Coordinated, AProcessThatIsNeverHeardIsListedUntilItIsDismissed) {
   EXPECT_LT(longest_wait(72, 73), 0.5);
 }
 
-TEST_F(Coordinated, SoIsOneThatHasExpired) {
+TEST_F(Coordinated, SoIsOneThatIsCutOffAndInTheEndNobodyWaitsForIt) {
   at(1.5);
   cut_off(executor);
-  EXPECT_EQ(amiss_through(64),
-            "1-60: 10 silent, 11 silent; 61: 10 silent, 11 silent, 10 expired, 11 expired; 62-64: 10 silent");
+  at(140.5);
+  driver.dismiss(10, Dismissal::stopped);
+  EXPECT_EQ(amiss_through(143), "1-139: 10 silent, 11 silent; 140: 10 silent, 11 silent, 10 expired, 11 expired");
+  EXPECT_LT(longest_wait(70, 139), 0.5);
 }
 
 TEST_F(Coordinated, ALostProcessIsListedForFiveSecondsAndNotWaitedFor) {
@@ -125,7 +126,7 @@ TEST_F(Coordinated, ACleanShutdownStopsTheOthers) {
   driver.finish();
   at(3.5);
   kill(executor);
-  EXPECT_EQ(amiss_through(5), "3: 10 silent, 11 silent, 10 expired, 11 expired; 4-5: no report");
+  EXPECT_EQ(amiss_through(5), "3: 10 silent, 11 silent; 4-5: no report");
   EXPECT_THAT(report(3).terminated, testing::ElementsAre(10, 11));
 }
 
@@ -134,9 +135,7 @@ TEST_F(Coordinated, OneThatRunsOnUnheardIsListedWhileAnyOtherRuns) {
   cut_off(executor);
   at(9.5);
   other.finish();
-  EXPECT_EQ(amiss_through(11),
-            "4: 10 silent, 11 silent; 5-8: 10 replaced, 11 replaced; 9: 10 replaced, 11 replaced, 10 expired, 11 "
-            "expired; 10-11: no report");
+  EXPECT_EQ(amiss_through(11), "4: 10 silent, 11 silent; 5-9: 10 replaced, 11 replaced; 10-11: no report");
 }
 
 TEST_F(Coordinated, SoIsOneThatIsKilledInAnOutage) {
@@ -156,7 +155,7 @@ TEST_F(Coordinated, OrOneThatFellSilentWithAllTheOthers) {
   cut_off(other);
   at(13.5);
   reconnect(other);
-  EXPECT_OPEN_BUG(1105, report(20).lists(10), testing::IsTrue());
+  for (const int window : {20, 100}) EXPECT_TRUE(report(window).lists(10)) << window;
 }
 
 TEST_F(Coordinated, TheStatusThenAwaitsNobody) {
@@ -202,7 +201,14 @@ TEST_F(Coordinated, TheTableForgetsThoseThatHaveLeft) {
   }
   EXPECT_GT(stored_table().size(), 4 * before);
   at(76);
-  EXPECT_EQ(stored_table().size(), before);
+  // A killed process that was dismissed before its exit was proved could come back.
+  const auto table = unpack<cluster::SourceTable>(stored_table());
+  const auto is_needed = [](const auto& entry) {
+    return entry.first == 10 || (entry.first % 2 == 1 && !entry.second.exited);
+  };
+  EXPECT_TRUE(std::ranges::all_of(table.current().vouches, is_needed));
+  EXPECT_TRUE(table.current().sources.size() == 2 && table.current().lives.size() == 3 && table.absent.empty());
+  EXPECT_TRUE(table.departed.empty());
 }
 
 }  // namespace

@@ -29,10 +29,10 @@ class Coordinated : public Elastic {
     driver.coordinate();
   }
 
-  // A new coordinator, which first vouches for the block of a process that it takes to be running.
-  Source& take_over(WorkerId block = 10, WorkerId count = 10) {
+  // A new coordinator, which first adopts the executor.
+  Source& take_over() {
     Source& successor = launch(run, {0});
-    successor.vouch(block, count);
+    successor.vouch(10, 10, true);
     successor.coordinate();
     return successor;
   }

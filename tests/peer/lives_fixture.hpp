@@ -41,6 +41,7 @@ class Lives : public testing::Test {
     return *(sources_[address] = std::move(source));
   }
   void kill(Source& source) { sources_.at(source.address()).reset(); }
+  void dismiss(const std::set<WorkerId>& workers) { oracle.dismiss(*peers.at("a").boot(), "job", workers); }
   void cut_off(const Source& source) {
     for (const auto& [address, peer] : peers) stage.fabric.cut(source.address(), address);
   }

@@ -136,7 +136,7 @@ TEST_F(Pair, ADeadProcessIsListedForAMinuteThoughItsWorkerHadEnded) {
   EXPECT_EQ(amiss_through(70), "2-60: 1 silent; 61: 1 silent, 1 expired");
 }
 
-TEST_F(Pair, AProcessThatExpiredWhileCutOffIsMissedWhenItComesBack) {
+TEST_F(Pair, AProcessThatIsCutOffIsListedUntilItComesBack) {
   at(0.45);
   other.end(1);
   at(2.05);
@@ -145,7 +145,7 @@ TEST_F(Pair, AProcessThatExpiredWhileCutOffIsMissedWhenItComesBack) {
   other.open(1);
   at(80.5);
   reconnect(other);
-  EXPECT_EQ(amiss_through(80), "2-60: 1 silent; 61: 1 silent, 1 expired; 64-73: 1 silent; 74: 1 missed from 64");
+  EXPECT_EQ(amiss_through(80), "2-73: 1 silent; 74: 1 missed from 64");
 }
 
 TEST_F(Pair, AnAbandonedWorkerIsListedUntilItIsOpenedAgain) {
@@ -227,7 +227,7 @@ TEST_F(Lives, AJobThatHasDiedAloneIsReportedForAMinute) {
   Source& source = launch({"1", 1}, {0});
   at(2.05);
   kill(source);
-  EXPECT_EQ(amiss_through(70), "2-60: 0 silent; 61: 0 silent, 0 expired; 62-70: no report");
+  EXPECT_EQ(amiss_through(70), "2-61: 0 silent; 62-70: no report");
 }
 
 TEST_F(Lives, ARunThatWasUsedBeforeKeepsItsBacklog) {

@@ -7,30 +7,25 @@
 namespace holdup::sim {
 namespace {
 
-// A source that has been silent for a minute expires.
-constexpr WindowId kSurelyRemembered = 50;
-
 wire::Task<> read_early_answer(peer::Node& node, std::string job, std::shared_ptr<std::set<std::string>> answers) {
   std::string answer = co_await node.early_answer(std::move(job), 0);
   if (!answer.empty()) answers->insert(std::move(answer));
 }
 
-// Sooner than that, only a process that has been replaced or dismissed is no longer waited for.
+// Only a process that has been replaced or dismissed may be off the roster.
 bool is_awaited(const History& history, const History::Life& life, WindowId window) {
   const History::Process& process = *life.process;
   const auto registers = [&](const History::Word& word) {
-    return word.filed && *word.filed <= window && *word.filed > window - kSurelyRemembered &&
-           word.filed_at < window_start(window + 1) - kClockSlack;
+    return word.filed && *word.filed <= window && word.filed_at < window_start(window + 1) - kClockSlack;
   };
   const auto replaces = [&](const History::Life& other) {
     return other.process != &process &&
-           (other.key.worker == life.key.worker || other.process->launch != process.launch);
+           (other.key.worker == life.key.worker || other.process->launch != process.launch ||
+            (process.launch.run.empty() && window_at(process.began) + 50 < window));
   };
-  const auto dismisses = [&](const History::Vouch& vouch) {
-    return vouch.covers(life.key.worker) && vouch.is_dismissed();
-  };
+  const auto dismisses = [&](const History::Vouch& vouch) { return vouch.covers(life.key.worker) && vouch.has_left(); };
   return std::ranges::any_of(process.words, registers) && std::ranges::none_of(history.lives, replaces) &&
-         std::ranges::none_of(history.vouches, dismisses);
+         std::ranges::none_of(history.vouches, dismisses) && !history.dismissed.contains(life.key.worker);
 }
 
 void check_whole_answer(const std::string& job, const History& history, simdjson::dom::element answer) {

@@ -16,7 +16,7 @@ Faults::Undo Faults::add_process() {
   if (!job.elastic || job.restarting) return nullptr;
   const bool orderly = gentle_ || singly_;
   const std::shared_ptr<Scheduler> scheduler = job.scheduler;
-  const auto block = random_.one_in(2) ? scheduler->reused_block(random_) : Scheduler::Block{scheduler->new_block()};
+  const Scheduler::Block block{scheduler->new_block()};
   const auto process = std::make_shared<std::optional<std::weak_ptr<Source>>>();  // set once it starts or is called off
   const auto start = [this, &job, scheduler, block, process, orderly] {
     if (*process || job.scheduler != scheduler || job.restarting) return;
@@ -45,17 +45,12 @@ Faults::Undo Faults::add_process() {
       stage_.tell("{} {}", source.lock()->address(), dies ? "dies" : "leaves");
       dies ? void(std::erase(job.spares, source.lock())) : source.lock()->finish();
     };
-    const Undo dismiss = [scheduler, block, orderly, lost = !orderly && random_.one_in(2)] {
+    const Undo dismiss = [scheduler, block, lost = !orderly && random_.one_in(2)] {
       scheduler->dismiss(block.first, lost ? Dismissal::lost : Dismissal::stopped);
-      if (!orderly) scheduler->give_back(block);
     };
     const bool warned = random_.one_in(2);
     (warned ? dismiss : leave)();
-    // An orderly scheduler reuses a block only when its process has gone.
-    const Undo rest = [this, scheduler, block, orderly, second = warned ? leave : dismiss] {
-      second();
-      if (orderly) stage_.world.after(kSliceLength, [scheduler, block] { scheduler->give_back(block); });
-    };
+    const Undo& rest = warned ? leave : dismiss;
     (orderly && warned) ? stage_.world.after(random_.between(0, 5 * kSecond), rest) : sustain(rest);
   };
 }

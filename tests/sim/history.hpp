@@ -69,9 +69,14 @@ struct History {
     return Range{segments.lower_bound({first_slice(window), {}}), segments.lower_bound({first_slice(window + 1), {}})};
   }
 
+  bool was_dismissed(WorkerId worker, Nanos by) const {
+    return dismissed.contains(worker) && dismissed.at(worker) <= by;
+  }
+
   std::deque<Process> processes;
   std::deque<Life> lives;
   std::deque<Vouch> vouches;
+  std::map<WorkerId, Nanos> dismissed;  // by an operator, and when first
   std::map<SegmentId, Segment> segments;
   // The messages that nobody has received: the run and size of their launch, their sender, and their slice.
   std::set<std::tuple<std::string, std::uint32_t, WorkerId, SliceId>> in_flight;

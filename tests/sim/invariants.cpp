@@ -29,6 +29,8 @@ struct Standing {
   std::optional<WindowId> out;          // the last in which it expired or was replaced
   std::uint32_t closed_generation = 0;  // that of `closed`
 
+  bool moved = false;  // since it was last heard, others have run all its workers
+
   bool is_replaced() const { return registered && out > heard; }
 };
 
@@ -64,6 +66,7 @@ class Audit {
     for (; window_ <= last; ++window_) {
       const auto found = reports_.find(window_);
       report_ = found == reports_.end() ? nullptr : &found->second;
+      note_relaunches();
       take_words();
       check_acknowledged();
       if (report_ == nullptr && limits_.is_hole(window_)) continue;
@@ -134,6 +137,28 @@ class Audit {
            segment::peek(segment.sent.view()).checksum == segment.recorded.checksum;
   }
 
+  // A launch has been followed by a new one if another has the job. So has one with no name, if a process may have
+  // joined it while none of its members was heard.
+  void note_relaunches() {
+    if (report_ == nullptr) return;
+    for (const Process& process : history_.processes) {
+      const auto may_be_filed = [&](const Word& word) {
+        return word.from <= window_ && window_ <= word.to && word.sent <= report_->seal.at;
+      };
+      const auto is_heard = [&](const Process& other) {
+        return other.launch == process.launch && standings_[&other].registered &&
+               has_filed(other, [](const Word&) { return true; });
+      };
+      const bool begins_one = process.launch.run.empty() && !standings_[&process].registered &&
+                              std::ranges::any_of(process.words, may_be_filed) &&
+                              std::ranges::none_of(history_.processes, is_heard);
+      WindowId& last = relaunched(process.launch);
+      if (begins_one || launch() == nullptr || *launch() != process.launch) last = window_;
+    }
+  }
+
+  WindowId& relaunched(const wire::Launch& in) { return relaunches_[{in.run, in.workers}]; }
+
   void take_words() {
     for (const Process& process : history_.processes) {
       Standing& standing = standings_[&process];
@@ -142,6 +167,7 @@ class Audit {
         if (standing.departed) continue;
         standing.registered = true;
         standing.heard = window_;
+        standing.moved = false;
         standing.named.insert(word.workers.begin(), word.workers.end());
         if (word.kind == WordKind::hello) continue;
         standing.closed = window_;
@@ -208,11 +234,14 @@ class Audit {
       demand(events <= lacking[worker], "promise 3: worker {} lacks fewer events than it is said to", worker);
   }
 
+  // A job of which nothing is heard gets no reports, once it no longer waits for anybody.
+  bool has_closed_without(const Standing& standing) const { return report_ == nullptr && standing.is_replaced(); }
+
   // Invariant 2. A report can name only the workers that it has been told of; `missed` follows for the others.
   void check_registered() const {
     for (const auto& [id, segment] : history_.segments_of(window_)) {
       const Standing& standing = standing_of(segment.life->process);
-      if (!standing.registered || is_whole(id, segment)) continue;
+      if (!standing.registered || is_whole(id, segment) || has_closed_without(standing)) continue;
       const WorkerId worker = id.second.worker;
       demand(report_ != nullptr, "promise 3: {} is registered and lost events, and there is no report",
              segment.life->process->address);
@@ -228,7 +257,7 @@ class Audit {
       const auto may_have_left = [&](const Word& word) {
         return word.kind == WordKind::goodbye && word.from < window_;
       };
-      if (!standing.registered || std::ranges::any_of(process.words, may_close) ||
+      if (!standing.registered || has_closed_without(standing) || std::ranges::any_of(process.words, may_close) ||
           std::ranges::any_of(process.words, may_have_left)) {
         continue;
       }
@@ -409,36 +438,45 @@ class Audit {
     });
   }
 
-  // Being replaced ends the wait for a process, and excuses nothing else.
+  bool has_outlasted_its_lease(const Standing& standing) const {
+    return !standing.heard || window_ - *standing.heard >= limits_.lease;
+  }
+
+  // Being absent ends the wait for a process, and excuses nothing else.
   void check_replacements() {
+    for (auto& [process, standing] : standings_) {
+      const auto is_taken = [&, process = process](WorkerId worker) { return has_moved(*process, worker); };
+      standing.moved |= standing.heard < window_ && std::ranges::all_of(standing.named, is_taken);
+    }
     for (const wire::SourceId source : report_->manifest.replaced_sources) {
       const Process& process = silent_process(source);
-      for (const WorkerId worker : standing_of(&process).named) {
-        demand(has_moved(process, worker) || is_written_off(process, worker, 0, Releases::only),
-               "promise 3: {} is replaced, and still has {}", process.address, worker);
+      const Standing& standing = standing_of(&process);
+      for (const WorkerId worker : standing.named) {
+        demand(
+            has_moved(process, worker) || is_written_off(process, worker, 0, true) || has_outlasted_its_lease(standing),
+            "promise 3: {} is no longer waited for, and still has {}", process.address, worker);
       }
       standings_.at(&process).out = window_;
     }
   }
 
-  // A source expires only when it is silent, and it is dismissed, a minute has passed, or it is dead and replaced. To
-  // be released by a coordinator that closes counts as a dismissal only if it is dead, or no other process goes on.
+  // A silent source leaves the roster only if it is dead, dismissed or launched anew. Unless it was dismissed, or is
+  // both of the others, it is first listed for a minute.
   void check_expiries() {
-    const bool any_goes_on = std::ranges::any_of(standings_, [this](const auto& each) {
-      return each.second.closed == window_ &&
-             std::ranges::count(each.first->words, WordKind::goodbye, &Word::kind) == 0;
-    });
     for (const wire::SourceId source : report_->manifest.expired_sources) {
       const Process& process = silent_process(source);
       Standing& standing = standings_.at(&process);
+      const bool is_dead = process.stopped < close_of(window_) + kClockSlack;
+      const bool is_relaunched = standing.moved || relaunched(process.launch) > standing.heard;
+      const bool is_ordered_out = std::ranges::any_of(history_.lives, [&](const Life& life) {
+        return life.process == &process && history_.was_dismissed(life.key.worker, report_->seal.at);
+      });
       for (const WorkerId worker : standing.named) {
         demand(report_->expired.contains(worker), "promise 3: the expiry of worker {} is not announced", worker);
-        const bool moved = standing.is_replaced() || has_moved(process, worker);
-        const bool is_dead = process.stopped < close_of(window_) + kClockSlack;
-        const Releases releases = any_goes_on && !is_dead ? Releases::no : Releases::too;
-        demand((moved && is_dead) || is_written_off(process, worker, moved ? 0 : kLostIsListedFor, releases) ||
-                   window_ - *standing.heard >= limits_.lease,
-               "promise 3: {} expires early, with worker {}", process.address, worker);
+        const bool is_let_go = has_outlasted_its_lease(standing) || is_written_off(process, worker, 0, true);
+        demand((is_dead && is_relaunched) || ((is_dead || is_relaunched) && is_let_go) || is_ordered_out ||
+                   is_written_off(process, worker, is_relaunched || standing.is_replaced() ? 0 : kLostIsListedFor),
+               "promise 3: {} leaves the roster with no right to, with worker {}", process.address, worker);
       }
       standing.registered = false;
       standing.named.clear();
@@ -446,30 +484,18 @@ class Audit {
     }
   }
 
-  enum class Releases { no, too, only };
-  bool is_written_off(const Process& process, WorkerId worker, Nanos if_lost, Releases releases = Releases::too) const {
+  bool is_written_off(const Process& process, WorkerId worker, Nanos if_lost, bool or_released = false) const {
     return std::ranges::any_of(history_.vouches, [&](const History::Vouch& vouch) {
-      if (releases == (vouch.released ? Releases::no : Releases::only)) return false;
       const Nanos listed_for = vouch.dismissal == wire::Dismissal::lost ? if_lost : 0;
-      if (!vouch.covers(worker) || !vouch.is_dismissed() || vouch.until + listed_for >= close_of(window_)) return false;
-      const Tenancy::Tenant* tenant = tenancy_.tenant_of(vouch, &process);
-      if (tenant == nullptr) return false;
-      // A process may start after its own dismissal, but not after that of one which had answered.
-      const auto had_answered = [&](const Tenancy::Tenant& other) {
-        return other.opened < tenant->opened && tenancy_.is_plainly_meant(other, vouch, window_) &&
-               last_closed(*other.process, reports_, window_at(tenant->opened) - 1) >=
-                   window_at(std::max(vouch.began, other.opened)) &&
-               tenancy_.was_told(vouch, vouch.began, window_at(vouch.began));
-      };
-      return process.began < vouch.until || (tenancy_.may_be_meant(*tenant, vouch, window_) &&
-                                             std::ranges::none_of(tenancy_.tenants_of(vouch), had_answered));
+      return vouch.coordinator->launch == process.launch && vouch.covers(worker) &&
+             (vouch.has_left() || (or_released && vouch.released)) && vouch.until + listed_for < close_of(window_);
     });
   }
 
   // In an elastic launch, a life that failed is listed until a report announces otherwise, which takes a minute or a
   // dismissal.
   void check_elastic() {
-    check_vouches(history_, tenancy_, reports_, *report_, launch());
+    check_vouches(history_, reports_, *report_, launch(), [this](const wire::Launch& in) { return relaunched(in); });
     if (launch() != nullptr && launch()->is_elastic()) {
       for (const auto& [worker, lives] : lives_of_) {
         const Life& last = *lives.back();
@@ -484,7 +510,8 @@ class Audit {
           continue;
         demand(lists(worker) || announced_[worker] >= as_it_failed->first,
                "promise 3: worker {} was cut short, and is not listed", worker);
-        demand(lists(worker) || is_written_off(*last.process, worker, kLostIsListedFor) || standing.out ||
+        demand(lists(worker) || is_written_off(*last.process, worker, kLostIsListedFor, true) || standing.out ||
+                   history_.was_dismissed(worker, report_->seal.at) ||
                    window_ - window_at(last.closed) >= limits_.lease,
                "promise 3: worker {} is written off early", worker);
       }
@@ -524,7 +551,8 @@ class Audit {
         const bool fits = launch() != nullptr ? process.launch == *launch() : process.launch.workers == workers;
         return fits && !is_down(worker, process.launch);
       };
-      demand(lists(worker) || std::ranges::any_of(history_.processes, explains),
+      demand(lists(worker) || std::ranges::any_of(history_.processes, explains) ||
+                 history_.was_dismissed(worker, report_->seal.at),
              "promise 3: worker {} has not started or was cut short, and is not listed", worker);
       demand(ran_throughout(worker) || !report_->seal.had_holders ||
                  report_->seal.at + kClockSlack >= close_of(window_) + kPromisedGrace,
@@ -592,21 +620,55 @@ class Audit {
   bool may_be_owed(WorkerId worker) const {
     return std::ranges::any_of(history_.vouches, [&](const History::Vouch& vouch) {
       if (vouch.first != worker || vouch.began >= close_of(window_)) return false;
-      if (vouch.is_dismissed() && vouch.until + kLostIsListedFor < window_start(window_) &&
-          tenancy_.was_told(vouch, vouch.until, window_ - 1))
+      if (vouch.has_left() && vouch.until + kLostIsListedFor < window_start(window_) &&
+          was_told(vouch, vouch.until, reports_, window_ - 1))
         return false;
-      return std::ranges::none_of(tenancy_.tenants_of(vouch), [&](const Tenancy::Tenant& tenant) {
-        const Standing& standing = standing_of(tenant.process);
-        // The vouch may be that of a process which was in the block first, and has been given up since.
-        const auto was_lost_since = [&](const Tenancy::Tenant& other) {
-          return other.opened < tenant.opened && standing_of(other.process).out >= standing.closed &&
-                 tenancy_.may_be_meant(other, vouch, window_);
-        };
-        const bool has_finished = standing.departed && tenancy_.was_told(vouch, vouch.began, *standing.closed) &&
-                                  std::ranges::none_of(tenancy_.tenants_of(vouch), was_lost_since);
-        return (standing.closed == window_ || has_finished) && tenant.opened < close_of(window_) &&
-               tenancy_.is_plainly_meant(tenant, vouch, window_);
-      });
+      return is_reused(history_, vouch) ||
+             std::ranges::none_of(tenants_of(history_, vouch), [&](const Process* tenant) {
+               const Standing& standing = standing_of(tenant);
+               const auto is_there = [&](const Word& word) {
+                 return word.kind != WordKind::hello && word.filed == standing.closed &&
+                        std::ranges::any_of(word.workers, [&](WorkerId each) { return vouch.covers(each); });
+               };
+               return std::ranges::any_of(tenant->words, is_there) && standing.closed &&
+                      (standing.closed == window_ ||
+                       (was_told(vouch, vouch.began, reports_, *standing.closed) &&
+                        relaunches_.at({tenant->launch.run, tenant->launch.workers}) < standing.closed));
+             });
+    });
+  }
+
+  // The windows under which a process's statements may first have told of the life, and had surely done so.
+  std::pair<WindowId, WindowId> first_heard(const Life& life) const {
+    std::pair<WindowId, WindowId> windows{window_ + 1, window_ + 1};
+    for (const Word& word : life.process->words) {
+      if (word.sent < life.opened || !word.workers.contains(life.key.worker)) continue;
+      const bool closes = word.kind != WordKind::hello && word.filed >= window_at(life.opened + kClockSlack);
+      if (closes && !is_given_up(*word.filed)) windows.second = std::min(windows.second, *word.filed);
+      windows.first = std::min(windows.first, std::max(word.from, window_at(life.opened - kClockSlack)));
+    }
+    return windows;
+  }
+
+  // The cluster trusts no clock to order two processes' lives. A life that is over mends another process's failure only
+  // if the cluster heard of it in a window in which it ran, and had heard of the other life in an earlier one.
+  bool is_known_to_have_recovered(WorkerId worker) const {
+    const auto is_counted = [&](const Life* life) {
+      return life->process->launch == *launch() && life->opened < close_of(window_);
+    };
+    return std::ranges::any_of(lives_of(worker), [&](const Life* good) {
+      if (!is_counted(good) || good->failed != kNever ||
+          standing_of(good->process).out > standing_of(good->process).closed)
+        return false;
+      if (good->closed >= close_of(window_) + kClockSlack) return standing_of(good->process).closed == window_;
+      const auto [earliest, surely] = first_heard(*good);
+      return surely <= window_at(good->closed - kClockSlack) &&
+             std::ranges::none_of(lives_of(worker), [&, earliest = earliest](const Life* other) {
+               return other != good && is_counted(other) &&
+                      (other->process == good->process
+                           ? other->opened > good->opened
+                           : first_heard(*other).second >= earliest || standing_of(other->process).out >= earliest);
+             });
     });
   }
 
@@ -628,7 +690,8 @@ class Audit {
         good_until = std::max(good_until, stated_until(*life));
       }
     }
-    return !good_until || (bad_until && *bad_until + kClockSlack >= *good_until);
+    return !good_until ||
+           (bad_until && (*bad_until + kClockSlack >= *good_until || !is_known_to_have_recovered(worker)));
   }
 
   const std::vector<const Life*>& lives_of(WorkerId worker) const {
@@ -641,11 +704,11 @@ class Audit {
   const History& history_;
   const Reports& reports_;
   const Limits& limits_;
-  const Tenancy tenancy_{history_, reports_};
   std::multimap<wire::SourceId, WindowId> expiries_;
   std::map<WorkerId, std::vector<const Life*>> lives_of_;
   std::map<std::uint32_t, wire::Launch> launches_;  // by generation
   std::map<const Process*, Standing> standings_;
+  std::map<std::pair<std::string, std::uint32_t>, WindowId> relaunches_;
   std::map<WorkerId, WindowId> announced_;  // the last report that had each under `expired`
   WindowId window_ = 0;
   const Report* report_ = nullptr;  // its own, if it has one

@@ -1,8 +1,8 @@
 // The invariants of membership, judged from a job's history and its reports alone.
 //
 //  1. Every acknowledged event is counted in its window's report.
-//  2. From its acknowledged hello until a report announces its expiry, a source's events are all counted, or it is
-//     listed.
+//  2. From its acknowledged hello until it leaves the roster, a source's events are all counted, or it is listed.
+//     It leaves only if it has said goodbye, is dead, is dismissed, or its job or all its workers were launched anew.
 //  3. The report that admits a source names, under `missed`, the earlier windows that may lack its events.
 //  4. A source that delivered everything is not listed.
 //
@@ -25,7 +25,7 @@ inline constexpr Nanos kClockSlack = kSliceLength;
 
 // The limits that the manual states.
 struct Limits {
-  WindowId lease = 0;  // a silent source whose workers have not moved may expire after so many windows
+  WindowId lease = 0;  // a silent source whose workers have not moved is waited for through so many windows
   std::function<bool(WindowId)> is_hole;  // a long outage left the window with no holders, and so with no report
 };
 

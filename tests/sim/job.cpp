@@ -12,7 +12,8 @@ Job::Job(Stage& stage, Oracle& oracle, std::string name, std::size_t processes, 
 void Job::begin_run(Nanos spread) {
   run_ = ++runs_;
   workers_ = processes.size() + stage_.random.between(1, 2);
-  scheduler = std::make_shared<Scheduler>();
+  // With no name, nothing may tell this launch from the last, so it must not repeat any block.
+  scheduler = std::make_shared<Scheduler>(runs_ * 1000);
   blocks_.clear();
   if (spread == 0) return launch();
   for (std::size_t process = 0; process < processes.size(); ++process) {
@@ -53,7 +54,7 @@ void Job::give_block(std::size_t process) {
   if (last != blocks_.end()) {
     scheduler->dismiss(last->second, stage_.random.one_in(2) ? wire::Dismissal::lost : wire::Dismissal::stopped);
   }
-  if (last == blocks_.end() || !careless || !stage_.random.one_in(4)) blocks_[process] = scheduler->new_block();
+  blocks_[process] = scheduler->new_block();
   if (process != 0) scheduler->vouch({blocks_[process]});
 }
 
@@ -102,6 +103,28 @@ void Job::finish() {
   for (const auto& source : processes) {
     if (source) source->finish();
   }
+}
+
+bool Job::may_be_unaccounted_for(WorkerId worker) const {
+  const auto has_vanished = [&](const History::Life& life) {
+    const auto is_beside = [&](const History::Process& other) {
+      return other.address == life.process->address && other.stopped == kNever;
+    };
+    const auto is_goodbye = [](const History::Word& word) {
+      return word.kind == wire::Statement::Kind::goodbye && word.filed;
+    };
+    return life.key.worker == worker && std::ranges::none_of(history_.processes, is_beside) &&
+           std::ranges::none_of(life.process->words, is_goodbye);
+  };
+  const auto is_unanswered = [&](const History::Vouch& vouch) {
+    const auto runs_there = [&](const History::Life& life) {
+      return vouch.covers(life.key.worker) && life.process->launch == vouch.coordinator->launch &&
+             life.process->stopped == kNever && life.closed == kNever;
+    };
+    return vouch.first == worker && (!vouch.has_left() || vouch.coordinator->stopped != kNever) &&
+           std::ranges::none_of(history_.lives, runs_there);
+  };
+  return std::ranges::any_of(history_.lives, has_vanished) || std::ranges::any_of(history_.vouches, is_unanswered);
 }
 
 bool Job::is_counted_in(const cluster::Manifest& manifest) const {

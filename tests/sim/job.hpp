@@ -5,7 +5,7 @@
 namespace holdup::sim {
 
 // A job through its restarts, rescales and accidents. Process i runs the workers whose numbers leave remainder i.
-// In an elastic job it runs two of a block, which is nearly always a new one, and process 0 may be the coordinator.
+// In an elastic job it runs two of a block, which is always a new one, and process 0 may be the coordinator.
 class Job {
  public:
   using Seeds = std::function<std::vector<wire::Address>()>;
@@ -33,6 +33,9 @@ class Job {
   // Its processes end in good order, and the strays die.
   void finish();
   bool done() const;
+  // Whether a process that had the worker has died with no goodbye and nobody beside it, or was vouched for and never
+  // heard.
+  bool may_be_unaccounted_for(WorkerId worker) const;
   // Whether the window has every worker that is running.
   bool is_counted_in(const cluster::Manifest& manifest) const;
 
@@ -45,7 +48,7 @@ class Job {
   Nanos last_start = 0;                   // of any process
   bool restarting = false;
   bool elastic = false, coordinated = false;
-  bool careless = false;  // blocks are reused at times, and a new coordinator may not know of them
+  bool careless = false;  // a new coordinator may not know of the blocks in use
   std::shared_ptr<Scheduler> scheduler = std::make_shared<Scheduler>();
   bool named = true;                     // each run gives a `run` of its own
   std::size_t buffer_bytes = 64 * kMiB;  // of each process

@@ -1,6 +1,7 @@
 #include "sim/oracle.hpp"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -17,6 +18,10 @@ constexpr WindowId kLease = 60;
 
 WindowId last_of(const Reports& reports) { return reports.empty() ? 0 : reports.rbegin()->first; }
 
+wire::Task<> give_order(wire::Task<std::string> order) try { co_await std::move(order); } catch (const Error& error) {
+  spdlog::info("the order fails: {}", error.what());
+}
+
 }  // namespace
 
 Oracle::Oracle(Stage& stage) : stage_(stage) {
@@ -27,6 +32,12 @@ Oracle::Oracle(Stage& stage) : stage_(stage) {
     if (request.type != cluster::Propose::kType) return;
     for (const Blob& report : request.blobs) proposed_.emplace(hash(report.view()), report);
   };
+}
+
+void Oracle::dismiss(Machine::Boot& peer, const std::string& job, const std::set<WorkerId>& workers) {
+  stage_.tell("an operator dismisses {}'s workers {}", job, fmt::join(workers, " "));
+  for (const WorkerId worker : workers) history(job).dismissed.emplace(worker, stage_.world.now());
+  peer.orders.spawn(give_order(peer.node.dismiss_workers(job, workers)));
 }
 
 void Oracle::observe(const ledger::Write& write) {

@@ -18,6 +18,8 @@ class Oracle {
 
   History& history(const std::string& job) { return jobs_[job].history; }
   const Reports& reports(const std::string& job) { return jobs_[job].reports; }
+  // An operator tells a peer that these workers have gone.
+  void dismiss(Machine::Boot& peer, const std::string& job, const std::set<WorkerId>& workers);
   // Called once, as the job is next given a last window.
   void on_closing(const std::string& job, World::Callback callback) { jobs_[job].on_closing = std::move(callback); }
 

@@ -28,6 +28,7 @@ constexpr Nanos kRecoverWithin = 40 * kSecond;
 constexpr Nanos kPromptWithin = 3 * kSecond;     // of a window's close, while one peer at a time fails
 constexpr Nanos kGrace = 6 * kSecond;            // is added to that while a worker could still join
 constexpr Nanos kAnalysedWithin = 10 * kSecond;  // of a window's seal, while the faults are tolerable
+constexpr WindowId kOperatorWaits = 20;
 constexpr Nanos kExpiry = 60 * kSecond;
 
 // No report may be evicted, however long the run.
@@ -83,8 +84,11 @@ class Run {
     // A drain copies all that the peer has kept, so it alone is held to a pace: twice that at which the events came.
     const Nanos drained_by = stage_.world.now() + kRecoverWithin + (stage_.world.now() - World::kStart) / 2;
     await("the peers to be ready", [&] { return (settled_ || faults_.only_draining()) && cluster_.all_ready(); });
-    await(
-        "a complete report", [&] { return complete_reports_since(healed); }, kRecoverWithin + time_to_expire());
+    const auto has_recovered = [&] {
+      dismiss_the_dead(healed);
+      return complete_reports_since(healed);
+    };
+    await("a complete report", has_recovered, kRecoverWithin + time_to_expire());
     await(
         "the drain", [&] { return settled_ && cluster_.all_ready(); }, drained_by - stage_.world.now());
     await("a complete report", [&] { return complete_reports_since(healed); });
@@ -145,8 +149,23 @@ class Run {
     faults_.autoscale();
   }
 
-  // A process that has died is listed until it expires, which takes a minute unless others have all its workers.
-  // So is an elastic job's failed worker, if its number is not used again.
+  // Nothing tells the cluster of a process that dies alone on its machine or never starts, unless a coordinator knows
+  // of it. So an operator does, some time after the faults have ended.
+  void dismiss_the_dead(WindowId healed) {
+    for (const Job& job : cluster_.jobs) {
+      const Oracle::Reports& reports = oracle_.reports(job.name);
+      if (reports.empty() || reports.rbegin()->first < healed + kOperatorWaits) continue;
+      std::set<WorkerId> gone;
+      for (const auto& [worker, reason] : reports.rbegin()->second.missing) {
+        if (job.may_be_unaccounted_for(worker)) gone.insert(worker);
+      }
+      Machine::Boot* peer = stage_.random.pick(cluster_.machines).boot();
+      if (!gone.empty() && peer != nullptr && stage_.random.one_in(10)) oracle_.dismiss(*peer, job.name, gone);
+    }
+  }
+
+  // A process that has died is listed for a minute, unless others have all its workers. So is an elastic job's failed
+  // worker, if its number is not used again.
   Nanos time_to_expire() {
     const auto lost_a_process = [&](const Job& job) {
       const auto failed = [](const History::Life& life) { return life.failed != kNever; };

@@ -96,12 +96,13 @@ void Source::coordinate() {
   hold_back([this, at = now()] { courier_.vouches().coordinate(at); });
 }
 
-void Source::vouch(WorkerId first, std::uint32_t count) {
+void Source::vouch(WorkerId first, std::uint32_t count, bool adopted) {
   catch_up();
   if (finishing_ || vouches_.contains(first)) return;
   stage_.tell("  {} vouches for {}", address(), first);
-  vouches_[first] = &history_.vouches.emplace_back(wire::Vouch{first, count, now()}, &process_);
-  hold_back([this, first, count, at = now()] { courier_.vouches().vouch(first, count, at); });
+  vouches_[first] = &history_.vouches.emplace_back(
+      wire::Vouch{.first = first, .count = count, .began = now(), .adopted = adopted}, &process_);
+  hold_back([this, first, count, adopted, at = now()] { courier_.vouches().vouch(first, count, at, adopted); });
 }
 
 void Source::dismiss(WorkerId first, wire::Dismissal dismissal) {

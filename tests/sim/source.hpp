@@ -29,7 +29,7 @@ class Source {
   void take_back(WorkerId worker);
   // As the calls of a coordinator. A process that finishes stops all that it still vouches for.
   void coordinate();
-  void vouch(WorkerId first, std::uint32_t count = 1);
+  void vouch(WorkerId first, std::uint32_t count = 1, bool adopted = false);
   void dismiss(WorkerId first, wire::Dismissal dismissal);
   // All end, and the process exits once it has delivered them.
   void finish() {

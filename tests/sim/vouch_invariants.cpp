@@ -7,13 +7,13 @@
 namespace holdup::sim {
 namespace {
 
-constexpr Nanos kVouchLasts = 60 * kSecond;  // after its dismissal, or its coordinator's last word
+constexpr Nanos kVouchLasts = 60 * kSecond;  // after its dismissal
 
 class VouchAudit {
  public:
-  VouchAudit(const History& history, const Tenancy& tenancy, const Reports& reports, const Report& report,
-             const wire::Launch* launch)
-      : history_(history), tenancy_(tenancy), reports_(reports), report_(report), launch_(launch) {}
+  VouchAudit(const History& history, const Reports& reports, const Report& report, const wire::Launch* launch,
+             const std::function<WindowId(const wire::Launch&)>& relaunched)
+      : history_(history), reports_(reports), report_(report), launch_(launch), relaunched_(relaunched) {}
 
   void run() const {
     if (report_.manifest.spec.given_up) return;
@@ -59,7 +59,7 @@ class VouchAudit {
     for (const History::Process& process : history_.processes) {
       if (process.launch != *launch_ || was_coordinator(process) || !closed_both_windows(process, window_)) continue;
       const auto has_it = [&](const History::Vouch& vouch) {
-        return vouch.began <= report_.seal.at && tenancy_.tenant_of(vouch, &process) != nullptr;
+        return vouch.began <= report_.seal.at && tenants_of(history_, vouch).contains(&process);
       };
       demand(std::ranges::any_of(history_.vouches, has_it), "nobody vouched for {}, and the window did not wait",
              process.address);
@@ -85,47 +85,24 @@ class VouchAudit {
     }
   }
 
-  // Whether the worker may be listed for another vouch, or for a process that started in the block after the dismissal.
-  bool is_superseded(const History::Vouch& vouch, WorkerId worker) const {
-    std::set<const History::Process*> users;
-    for (const History::Life& life : history_.lives) {
-      if (life.key.worker == worker && life.process->launch == *launch_ && life.opened <= report_.seal.at)
-        users.insert(life.process);
-    }
-    const auto has_moved_in = [&](const History::Process* user) {
-      return user != tenancy_.tenants_of(vouch).front().process && user->began >= vouch.until;
-    };
-    const auto has_it = [&](const History::Vouch& other) {
-      if (&other == &vouch || other.coordinator->launch != *launch_ || !other.covers(worker) ||
-          other.began > report_.seal.at)
-        return false;
-      return other.first == worker || std::ranges::any_of(users, [&](const History::Process* user) {
-               return tenancy_.may_be_meant(*tenancy_.tenant_of(other, user), other, window_);
-             });
-    };
-    return std::ranges::any_of(users, has_moved_in) || std::ranges::any_of(history_.vouches, has_it);
-  }
-
-  // A coordinator that has taken over may dismiss a process on behalf of one that is silent.
-  bool is_dismissed_by_successor(const History::Vouch& vouch, WindowId stated) const {
+  // By any of the coordinators that have it.
+  bool is_dismissed(const History::Vouch& vouch) const {
     return std::ranges::any_of(history_.vouches, [&](const History::Vouch& other) {
-      return other.coordinator->launch == vouch.coordinator->launch && other.first == vouch.first &&
-             other.is_dismissed() && window_at(other.until) > stated && other.until < close_;
+      return other.coordinator->launch == vouch.coordinator->launch && other.first == vouch.first && other.has_left() &&
+             other.until < start_;
     });
   }
 
-  // It takes a minute, unless the process had been heard and so expired by itself, or the job had no process left.
-  bool has_expired_since(const History::Vouch& vouch, WindowId stated) const {
-    return std::any_of(reports_.lower_bound(stated), reports_.lower_bound(window_), [&](const auto& each) {
-      const auto was_heard = [&](const Tenancy::Tenant& tenant) { return has_spoken(*tenant.process, each.second); };
-      const auto goes_on = [&](const History::Process& process) {
-        return closed_both_windows(process, each.first + 1);
-      };
-      return std::ranges::any_of(each.second.expired, [&](WorkerId worker) { return vouch.covers(worker); }) &&
-             (window_start(each.first) >= window_start(stated) + kVouchLasts ||
-              std::ranges::any_of(tenancy_.tenants_of(vouch), was_heard) ||
-              std::ranges::none_of(history_.processes, goes_on));
-    });
+  // Whether the process may have left the roster. invariants.cpp checks that it had the right to.
+  bool may_have_left(const History::Process& process) const {
+    const auto is_goodbye = [&](const History::Word& word) {
+      return word.kind == wire::Statement::Kind::goodbye && word.from < window_ && word.sent <= report_.seal.at;
+    };
+    return std::ranges::any_of(process.words, is_goodbye) ||
+           std::any_of(reports_.begin(), reports_.lower_bound(window_), [&](const auto& each) {
+             return std::ranges::find_first_of(each.second.manifest.expired_sources, process.sources) !=
+                    each.second.manifest.expired_sources.end();
+           });
   }
 
   static bool has_spoken(const History::Process& process, const Report& by) {
@@ -134,18 +111,18 @@ class VouchAudit {
 
   void check_owed(const History::Vouch& vouch) const {
     const WindowId stated = last_closed(*vouch.coordinator, reports_, window_);
-    if (vouch.began >= window_start(stated + 1) || (vouch.is_dismissed() && vouch.until < start_)) return;
+    if (vouch.began >= window_start(stated + 1) || is_dismissed(vouch)) return;
     const auto listed = report_.missing.lower_bound(vouch.first);
     if (listed != report_.missing.end() && vouch.covers(listed->first)) return;
-    const auto answers = [&](const Tenancy::Tenant& tenant) {
+    const auto answers = [&](const History::Process* tenant) {
       const auto is_lacking = [&](const auto& each) {
-        return each.second.life->process == tenant.process && !report_.counted.contains(each.first);
+        return each.second.life->process == tenant && !report_.counted.contains(each.first);
       };
-      return has_spoken(*tenant.process, report_) && std::ranges::none_of(history_.segments_of(window_), is_lacking) &&
-             tenancy_.may_be_meant(tenant, vouch, window_);
+      return has_spoken(*tenant, report_) &&
+             (std::ranges::none_of(history_.segments_of(window_), is_lacking) || may_have_left(*tenant));
     };
-    demand(std::ranges::any_of(tenancy_.tenants_of(vouch), answers) || has_expired_since(vouch, stated) ||
-               is_dismissed_by_successor(vouch, stated),
+    demand(std::ranges::any_of(tenants_of(history_, vouch), answers) ||
+               history_.was_dismissed(vouch.first, report_.seal.at) || relaunched_(vouch.coordinator->launch) >= stated,
            "worker {} is vouched for, and its process is neither counted nor listed", vouch.first);
   }
 
@@ -159,9 +136,17 @@ class VouchAudit {
       return;
     for (const auto& [worker, reason] : report_.missing) {
       demand(!vouch.covers(worker) || reason != "silent" || report_.terminated.contains(worker) ||
-                 is_superseded(vouch, worker),
+                 is_in_dispute(vouch) || is_reused(history_, vouch),
              "worker {} was stopped on purpose, and is listed as if it had failed", worker);
     }
+  }
+
+  // Another coordinator stands by the process, or has called it lost.
+  bool is_in_dispute(const History::Vouch& vouch) const {
+    return std::ranges::any_of(history_.vouches, [&](const History::Vouch& other) {
+      return &other != &vouch && other.first == vouch.first &&
+             (vouch.released || other.dismissal == wire::Dismissal::lost);
+    });
   }
 
   bool any_expiry_since(WindowId from) const {
@@ -170,19 +155,51 @@ class VouchAudit {
   }
 
   const History& history_;
-  const Tenancy& tenancy_;
   const Reports& reports_;
   const Report& report_;
   const wire::Launch* launch_;
+  const std::function<WindowId(const wire::Launch&)>& relaunched_;
   const WindowId window_ = report_.published.window;
   const Nanos start_ = window_start(window_), close_ = window_start(window_ + 1);
 };
 
 }  // namespace
 
-void check_vouches(const History& history, const Tenancy& tenancy, const Reports& reports, const Report& report,
-                   const wire::Launch* launch) {
-  VouchAudit(history, tenancy, reports, report, launch).run();
+WindowId last_closed(const History::Process& process, const Reports& reports, WindowId through) {
+  WindowId last = 0;
+  for (const History::Word& word : process.words) {
+    if (word.kind == wire::Statement::Kind::hello || !word.filed || *word.filed > through) continue;
+    const auto report = reports.find(*word.filed);
+    if (report == reports.end() || !report->second.manifest.spec.given_up) last = std::max(last, *word.filed);
+  }
+  return last;
+}
+
+bool was_told(const History::Vouch& vouch, Nanos time, const Reports& reports, WindowId window) {
+  const auto report = reports.find(window_at(time));
+  return last_closed(*vouch.coordinator, reports, window) >= window_at(time) &&
+         (report == reports.end() || !report->second.manifest.spec.given_up);
+}
+
+bool is_reused(const History& history, const History::Vouch& vouch) {
+  return std::ranges::any_of(history.vouches, [&](const History::Vouch& other) {
+    return &other != &vouch && other.coordinator->launch == vouch.coordinator->launch && !other.adopted &&
+           !vouch.adopted && (other.covers(vouch.first) || vouch.covers(other.first));
+  });
+}
+
+std::set<const History::Process*> tenants_of(const History& history, const History::Vouch& vouch) {
+  std::set<const History::Process*> tenants;
+  for (const History::Life& life : history.lives) {
+    if (life.process->launch == vouch.coordinator->launch && vouch.covers(life.key.worker))
+      tenants.insert(life.process);
+  }
+  return tenants;
+}
+
+void check_vouches(const History& history, const Reports& reports, const Report& report, const wire::Launch* launch,
+                   const std::function<WindowId(const wire::Launch&)>& relaunched) {
+  VouchAudit(history, reports, report, launch, relaunched).run();
 }
 
 }  // namespace holdup::sim

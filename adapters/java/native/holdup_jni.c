@@ -121,6 +121,7 @@ NATIVE(jboolean, withdrawEnds, jlong job) { return holdup_withdraw_ends(JOB) != 
 NATIVE(void, withdrawClosedEnds, jint flush_ms) { holdup_withdraw_closed_ends(flush_ms); }
 
 NATIVE(jint, vouch, jlong job, jint first, jint count) { return holdup_vouch(JOB, first, count); }
+NATIVE(jint, adopt, jlong job, jint first, jint count) { return holdup_adopt(JOB, first, count); }
 NATIVE(jint, dismiss, jlong job, jint number, jboolean lost) {
   return holdup_dismiss(JOB, number, lost ? HOLDUP_LOST : HOLDUP_STOPPED);
 }

@@ -472,6 +472,9 @@ class Job:
     def vouch(self, first: int, count: int = 1) -> None:
         self._as_coordinator(self._c.holdup_vouch, first, count)
 
+    def adopt(self, first: int, count: int = 1) -> None:
+        self._as_coordinator(self._c.holdup_adopt, first, count)
+
     def dismiss(self, worker: int, *, lost: bool = False) -> None:
         self._as_coordinator(self._c.holdup_dismiss, worker, lost)
 

@@ -71,6 +71,7 @@ _SIGNATURES: dict[str, tuple[type | None, _Types]] = {
     "key": (None, [c_void_p, c_uint32, c_char_p, c_size_t, c_uint64]),
     "remote_address": (c_size_t, [c_int32, c_char_p, c_size_t]),
     "vouch": (c_int, [c_void_p, c_uint32, c_uint32]),
+    "adopt": (c_int, [c_void_p, c_uint32, c_uint32]),
     "dismiss": (c_int, [c_void_p, c_uint32, c_int]),
     "coordinate": (c_int, [c_void_p]),
     "runtime_paused": (None, [c_void_p, c_int]),

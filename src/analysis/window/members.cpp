@@ -49,7 +49,7 @@ void call_roll(const Observation& seen, WorkerId id, Member& member) {
 }
 
 // An elastic job's worker can leave without an `end`: its process was stopped on purpose, the job has carried on
-// without it, or it is no longer waited for.
+// without it, or it has long been silent.
 void let_leave(const Observation& seen, WorkerId id, Member& member) {
   const WindowSpec& spec = seen.spec;
   const WorkerFacts& worker = seen.workers[id];
@@ -58,7 +58,8 @@ void let_leave(const Observation& seen, WorkerId id, Member& member) {
                        (spec.stated || windows >= kMissedWindows);
   if (seen.is_among(spec.terminated, id)) return member.write_off(1);
   if (expired && member.life != Life::unborn) return member.write_off(0);
-  if (std::exchange(member.written_off, 0) == 0 || worker.ever(&WorkerSummary::born)) return;
+  if ((std::exchange(member.written_off, 0) == 0 && windows < kMissedWindows) || worker.ever(&WorkerSummary::born))
+    return;
   const bool heard = worker.total(&WorkerSummary::heard) > 0;
   if (!heard && worker.total(&WorkerSummary::addressed) == 0)
     return member.write_off(std::min(windows + 1, kMissedWindows));
@@ -71,7 +72,7 @@ void let_leave(const Observation& seen, WorkerId id, Member& member) {
 
 // A worker with no events has run all the same if more messages come from it than it sent. Those that it did send show
 // nothing, however late they are. If that happens twice, it is also listed between its messages.
-void count_messages(const Observation& seen, WorkerId id, bool all_received, Member& member) {
+void count_messages(const Observation& seen, WorkerId id, bool all_received, bool was_alive, Member& member) {
   const WorkerFacts& worker = seen.workers[id];
   const std::int64_t sent = worker.total(&WorkerSummary::sent), heard = worker.total(&WorkerSummary::heard);
   const bool has_events = worker.ever(&WorkerSummary::born);
@@ -81,7 +82,8 @@ void count_messages(const Observation& seen, WorkerId id, bool all_received, Mem
   const std::int64_t left = member.in_flight + sent - heard;
   // What was sent to a worker with gaps may have been received in them.
   member.in_flight = std::clamp<std::int64_t>(left, 0, all_received ? kMaxAmount : std::max(member.in_flight, sent));
-  if (!member.is_whole() || member.written_off > 0 || seen.spec.shed > 0) {
+  const bool began_unseen = !was_alive && worker.slices.front().born && !worker.slices.front().opened_unborn;
+  if (!member.is_whole() || member.written_off > 0 || seen.spec.shed > 0 || began_unseen) {
     const std::int64_t unrecorded = std::max(sent, member.usual_sent / kOne) + 1;
     member.in_flight = std::max(member.in_flight, unrecorded + worker.total(&WorkerSummary::lost_events));
     return;
@@ -155,7 +157,7 @@ std::vector<Member> update_members(const Observation& seen, std::vector<Member> 
     const bool was_alive = member.is_alive();
     call_roll(seen, id, member);
     if (seen.spec.is_elastic()) let_leave(seen, id, member);
-    count_messages(seen, id, all_received, member);
+    count_messages(seen, id, all_received, was_alive, member);
     // The others take over its part of the work, so the job's rates must not make up for it. A collective may miss it.
     if (seen.spec.is_elastic() && !was_alive && !member.is_alive())
       static_cast<Habits&>(member) = {.entries = member.entries, .groups = member.groups};

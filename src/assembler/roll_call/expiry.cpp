@@ -1,4 +1,4 @@
-// Takes silent sources out of their runs, and lists them until they expire.
+// Takes silent sources out of their runs, so that nothing waits for them, and lists them until they leave the roster.
 #include <algorithm>
 #include <ranges>
 
@@ -7,13 +7,9 @@
 namespace holdup::assembler::roll_call {
 namespace {
 
-// Of all the sources that are replaced. Past it, the oldest expire, and the others keep the reports partial.
-constexpr std::size_t kReplacedWorkersKept = kMaxWorkers;
-
-const wire::Vouch* sure_dismissal_of(const RollCall& call, std::size_t run, cluster::Handle handle, WorkerId worker) {
-  const wire::Vouch* dismissed = call.dismissal_of(run, handle, worker);
-  return dismissed != nullptr && !call.vouchings.at(run).is_doubted(handle, worker) ? dismissed : nullptr;
-}
+// Of the absent sources: the workers of all, and the sources of elastic launches whose leases have run out. Past
+// either, the longest silent are no longer listed one by one.
+constexpr std::size_t kAbsentWorkersKept = kMaxWorkers, kLongAbsentKept = 1024;
 
 // After how many windows with nothing of it a source is out of its run. At 0, it need only have stated nothing in
 // this one.
@@ -39,79 +35,144 @@ std::uint32_t lease_of(RollCall& call, SourceId id) {
   return lease;
 }
 
-// Whether later windows have to list a source that is out of its run. A coordinator that closes the job releases its
-// processes without knowing that they have stopped, so that counts only once all the others have left.
-bool is_owed(const RollCall& call, std::size_t run, SourceId id, const Source& known) {
-  const auto is_dismissed = [&](WorkerId worker) {
-    const wire::Vouch* dismissed = sure_dismissal_of(call, run, {id, known.began}, worker);
-    return dismissed != nullptr && dismissed->until < call.end && (call.all_leave || !dismissed->released);
-  };
-  const bool is_dead = known.died_by != 0 && known.died_by < call.end;
-  return known.silent_windows < call.fenced.lease && !is_dead && !std::ranges::all_of(known.workers, is_dismissed);
+// Whether its coordinator's word on each of its workers passes the test.
+bool is_dismissed(const RollCall& call, std::size_t run, const Source& known, auto test) {
+  return std::ranges::all_of(known.workers, [&](WorkerId worker) {
+    const wire::Vouch* dismissed = call.dismissal_of(run, worker);
+    return dismissed != nullptr && test(*dismissed);
+  });
 }
 
-void announce_expiry(RollCall& call, SourceId id, const Source& known) {
-  call.result.expired.push_back(id);
-  call.expired.insert(known.workers.begin(), known.workers.end());
+bool is_ordered_out(const RollCall& call, const Source& known) {
+  return std::ranges::any_of(known.workers, [&](WorkerId worker) { return call.before.ordered_out.contains(worker); });
+}
+
+// Whether other processes have opened all its workers since. An elastic run forgets the lives that are over, so an old
+// one may come back as the latest.
+bool has_successors(const Run& run, SourceId id, const Source& known) {
+  return std::ranges::all_of(known.workers, [&](WorkerId worker) {
+    const auto life = run.lives.find(worker);
+    return life != run.lives.end() && life->second.source != id &&
+           (!run.launch.is_elastic() || life->second.state == LifeState::running);
+  });
+}
+
+// The ways in which an absent source leaves the roster, apart from being heard again and saying goodbye.
+class Absence {
+ public:
+  Absence(RollCall& call, const wire::Launch& launch, SourceId id, Source& known)
+      : call_(call), run_(std::ranges::find(call.runs(), launch, &Run::launch) - call.runs().begin()), known_(known) {
+    const bool is_remembered = run_ < call.runs().size();
+    known.superseded |= is_remembered && has_successors(call.runs()[run_], id, known);
+    const auto stays = [&](SourceId other) { return !call.leaves(other); };
+    is_relaunched_ = known.superseded || !is_remembered ||
+                     (!is_analysed() && std::ranges::none_of(std::views::keys(call.runs()[run_].sources), stays));
+  }
+
+  std::size_t run() const { return run_; }
+  bool has_exited() const { return known_.died_by != 0 && known_.died_by < call_.end; }
+  // A new launch says nothing of whether the last has stopped, so that is listed for a while all the same.
+  bool has_left() const {
+    const auto has_come = [&](const wire::Vouch& vouch) { return vouch.has_left() && vouch.until < call_.end; };
+    return has_exited() || is_ordered_out(call_, known_) || is_dismissed(call_, run_, known_, has_come) ||
+           (is_relaunched_ && known_.is_long_silent());
+  }
+  bool is_relaunched() const { return is_relaunched_; }
+  bool is_released() const { return is_dismissed(call_, run_, known_, std::mem_fn(&wire::Vouch::released)); }
+  bool may_be_accused() const { return is_analysed() && !is_relaunched_ && !is_released(); }
+
+ private:
+  bool is_analysed() const { return run_ == call_.analysed_run; }
+
+  RollCall& call_;
+  std::size_t run_;
+  const Source& known_;
+  bool is_relaunched_ = false;
+};
+
+void count_silence(const RollCall& call, Source& known) {
+  known.silent_windows += call.fenced.adds_to(known.silent_windows) ? 1 : 0;
+  if (known.silent_windows >= call.fenced.lease) known.silent_windows = kLeaseWindows;
 }
 
 }  // namespace
 
-void expire(RollCall& call) {
+// With no name for its launch, a job is launched anew if a process begins while none that is known is heard. Should one
+// of those be heard after all, they were only cut off.
+void note_relaunches(RollCall& call) {
+  for (std::size_t i = 0; i < call.before.runs.size(); ++i) {
+    Run& run = call.runs()[i];
+    if (!run.launch.run.empty()) continue;
+    bool any_new = false, any_known = false, any_back = false;
+    for (const auto& [id, known] : run.sources) {
+      if (!call.showings.at(id).is_heard()) continue;
+      (call.showings.at(id).known_until == kNever ? any_new : any_known) = true;
+      any_back |= known.superseded && call.showings.at(id).closed;
+    }
+    if (!any_back && (!any_new || any_known)) continue;
+    const auto absent = std::ranges::find(call.result.table.absent, run.launch, &Run::launch);
+    for (auto& [id, known] : run.sources) known.superseded = !any_back && !call.showings.at(id).is_heard();
+    for (auto& [first, vouched] : run.vouches) vouched.superseded = !any_back;
+    if (!any_back) run.untracked.reset();
+    if (absent == call.result.table.absent.end()) continue;
+    for (auto& [id, known] : absent->sources) known.superseded = !any_back;
+  }
+}
+
+void stop_waiting(RollCall& call) {
   for (auto& [id, showing] : call.showings) {
     Source& known = call.source(id);
     const bool outlived = call.fenced.window < known.resumes_with;
     if (!outlived) known.resumes_with = 0;
-    known.silent_windows =
-        showing.is_heard() || outlived ? 0 : known.silent_windows + (call.fenced.adds_to(known.silent_windows) ? 1 : 0);
+    showing.is_heard() || outlived ? void(known.silent_windows = 0) : count_silence(call, known);
+    known.superseded &= !showing.closed;
     if (showing.spoke || outlived) continue;
-    const auto is_written_off = [&, &id = id, &showing = showing](WorkerId worker) {
-      const wire::Vouch* dismissed = sure_dismissal_of(call, showing.run, {id, known.began}, worker);
-      return dismissed != nullptr && listed_until(*dismissed) < call.end;
-    };
-    const bool written_off =
-        (call.fenced.deliverable || known.silent_windows > 0) && std::ranges::all_of(known.workers, is_written_off);
-    showing.drops_out = written_off || known.silent_windows >= std::min(lease_of(call, id), call.fenced.lease);
-  }
-  call.all_leave = std::ranges::all_of(std::views::keys(call.showings), [&](SourceId id) { return call.leaves(id); });
-  for (const auto& [id, showing] : call.showings) {
+    const auto is_written_off = [&](const wire::Vouch& vouch) { return listed_until(vouch) < call.end; };
+    const bool written_off = (call.fenced.deliverable || known.silent_windows > 0) &&
+                             (is_dismissed(call, showing.run, known, is_written_off) || is_ordered_out(call, known));
+    const std::uint32_t lease = lease_of(call, id);
+    showing.drops_out = written_off || known.silent_windows >= lease;
     if (!showing.drops_out) continue;
-    const Source& known = call.source(id);
-    if (is_owed(call, showing.run, id, known)) {
-      run_of(call.result.table.replaced, call.runs()[showing.run].launch).sources[id] = known;
-      call.result.replaced.push_back(id);
-    } else {
-      announce_expiry(call, id, known);
-    }
+    known.superseded |= lease < kLeaseWindows && showing.run == call.analysed_run;
+    run_of(call.result.table.absent, call.runs()[showing.run].launch).sources[id] = known;
   }
 }
 
-// Rule 5. Rule 1 has listed the sources that are replaced in this window.
-void list_replaced(RollCall& call) {
-  std::vector<std::tuple<std::uint32_t, SourceId, Run*>> by_silence;
-  for (Run& replaced : call.result.table.replaced) {
-    for (auto& [id, known] : replaced.sources) {
-      if (!call.showings.contains(id)) {
-        call.replaced.insert(known.workers.begin(), known.workers.end());
-        known.silent_windows += call.fenced.adds_to(known.silent_windows) ? 1 : 0;
-      }
-      by_silence.emplace_back(known.silent_windows, id, &replaced);
+// Those that become absent in this window are listed already, as they have no watermark.
+void list_absent(RollCall& call) {
+  std::vector<std::tuple<std::uint32_t, Nanos, SourceId, Run*>> by_silence;
+  for (Run& absent : call.result.table.absent) {
+    for (auto& [id, known] : absent.sources) {
+      if (!call.showings.contains(id)) count_silence(call, known);
+      by_silence.emplace_back(known.silent_windows, -known.heard_until, id, &absent);
     }
   }
   std::ranges::sort(by_silence);
-  std::size_t workers = 0;
-  for (const auto& [silence, id, replaced] : by_silence) {
-    const Source& known = replaced->sources.at(id);
-    const auto run = std::ranges::find(call.runs(), replaced->launch, &Run::launch) - call.runs().begin();
-    if (workers < kReplacedWorkersKept && is_owed(call, static_cast<std::size_t>(run), id, known)) {
-      workers += known.workers.size();
-      continue;
+  std::size_t workers = 0, long_absent = 0;
+  for (const auto& [silence, age, id, absent] : by_silence) {
+    Source& known = absent->sources.at(id);
+    const Absence absence(call, absent->launch, id, known);
+    if (absence.is_released()) known.silent_windows = kLeaseWindows;  // so it does not keep the job open
+    for (const WorkerId worker : call.showings.contains(id) ? std::vector<WorkerId>() : known.workers)
+      absence.may_be_accused() ? list_silent(call, worker) : void(call.replaced.insert(worker));
+    const bool counts = absent->launch.is_elastic() && known.is_long_silent();
+    if (!absence.has_left()) {
+      if (workers < kAbsentWorkersKept && (!counts || long_absent++ < kLongAbsentKept)) {
+        workers += known.workers.size();
+        if (call.showings.contains(id)) call.result.replaced.push_back(id);
+        continue;
+      }
+      if (!absence.is_relaunched()) call.runs()[absence.run()].lose_track(known.workers.front());
     }
-    announce_expiry(call, id, known);
-    replaced->sources.erase(id);
+    if (is_ordered_out(call, known)) call.result.table.ordered_out.insert(known.workers.begin(), known.workers.end());
+    if (absence.has_exited()) call.note_exit(absence.run(), known);
+    call.result.expired.push_back(id);
+    call.expired.insert(known.workers.begin(), known.workers.end());
+    absent->sources.erase(id);
   }
-  std::erase_if(call.result.table.replaced, [](const Run& run) { return run.sources.empty(); });
+  std::erase_if(call.result.table.absent, [](const Run& run) { return run.sources.empty(); });
   std::ranges::sort(call.result.expired);
+  std::ranges::sort(call.result.replaced);
 }
 
 }  // namespace holdup::assembler::roll_call

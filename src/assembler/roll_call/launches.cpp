@@ -65,7 +65,8 @@ void begin_generation(RollCall& call) {
   if (!finished) return;
   std::erase_if(call.current().lives, [&](const auto& entry) {
     const LatestLife& life = entry.second;
-    return life.state == LifeState::ended && life.until <= began && !call.current().sources.contains(life.source);
+    return (life.state == LifeState::ended || life.written_off) && life.until <= began &&
+           !call.current().sources.contains(life.source);
   });
 }
 

@@ -1,5 +1,6 @@
-// Lists the workers whose events are lacking, by the first three rules of attendance.hpp.
+// Lists the workers whose events are lacking, apart from those of absent sources (expiry.cpp).
 #include <algorithm>
+#include <ranges>
 
 #include "assembler/roll_call/roll_call.hpp"
 
@@ -21,7 +22,7 @@ void list(RollCall& call, const Origin& origin, WorkerId worker, bool stopped) {
 // Whether the process was stopped on purpose, by its own word or its coordinator's.
 bool was_stopped(RollCall& call, const Origin& origin, WorkerId worker) {
   const Run& run = call.runs()[origin.run];
-  const wire::Vouch* dismissed = call.dismissal_of(origin.run, run.handle_of(origin.source), worker);
+  const wire::Vouch* dismissed = call.dismissal_of(origin.run, worker);
   const auto life = run.lives.find(worker);
   if (dismissed != nullptr && dismissed->was_stopped()) return true;
   if (life != run.lives.end() && life->second.state >= LifeState::failed) {
@@ -47,9 +48,40 @@ std::set<WorkerId> relieved_in(const RollCall& call, const Run& run) {
   return workers;
 }
 
+// An elastic run's worker that failed has left, and is listed for a while so that verdicts can name it.
+void list_failed(RollCall& call, std::size_t i) {
+  Run& run = call.runs()[i];
+  const bool crowded = run.lives.size() > wire::kMaxStatedLives;
+  for (auto& [worker, life] : run.lives) {
+    if (!life.is_lost()) continue;
+    const wire::Vouch* dismissed = call.dismissal_of(i, worker);
+    life.written_off = crowded || life.state == LifeState::terminated ||
+                       life.until + Nanos{kLeaseWindows} * kWindowLength < call.end ||
+                       (dismissed != nullptr && listed_until(*dismissed) < call.end);
+    if (life.written_off) call.expired.insert(worker);
+    if (i != call.analysed_run) continue;
+    call.enrol(worker) ? call.lost.push_back(worker) : list_silent(call, worker);
+    if (!was_stopped(call, {life.source, i}, worker)) call.at_fault.insert(worker);
+  }
+}
+
+void list_unanswered(RollCall& call, std::size_t i, const Vouching& vouching) {
+  const std::vector<const Vouching::Entry*> all = vouching.owed();
+  for (const Vouching::Entry* owed : all | std::views::take(kMaxWorkers)) {
+    const wire::Vouch& vouch = owed->vouch;
+    if (vouching.ends(*owed)) call.expired.insert(vouch.first);
+    if (i != call.analysed_run || owed->is_contested || (vouch.released && vouch.until < call.start)) {
+      call.replaced.insert(vouch.first);
+    } else {
+      list(call, {0, i}, vouch.first, vouch.was_stopped());
+    }
+  }
+}
+
 }  // namespace
 
-// Rules 1 and 2.
+void list_silent(RollCall& call, WorkerId worker) { list(call, {0, call.analysed_run}, worker); }
+
 void list_undelivered(RollCall& call) {
   for (const auto& [id, showing] : call.showings) {
     if (!showing.closed) {
@@ -88,7 +120,25 @@ void list_shed(RollCall& call) {
     call.result.spec.shed_workers.push_back({.worker = worker, .dropped = events});
 }
 
-// Rule 3.
+// The sources that an order is about leave with the absent, and its vouches as they are stored.
+void follow_orders(RollCall& call) {
+  Run& run = call.current();
+  for (const WorkerId worker : std::exchange(call.result.table.ordered_out, {})) {
+    if (run.untracked && run.untracked->worker == worker) run.untracked->until = call.start;
+    if (worker < run.launch.workers)
+      run.lives.try_emplace(worker, LatestLife{0, LifeState::expired, call.start, call.start});
+    const auto found = run.lives.find(worker);
+    if (found == run.lives.end()) continue;
+    LatestLife& life = found->second;
+    if (life.state == LifeState::running && call.showings.at(life.source).drops_out) life.state = LifeState::expired;
+    if (!life.is_lost()) continue;
+    life.written_off = true;
+    call.lost.push_back(worker);
+    call.at_fault.insert(worker);
+    call.expired.insert(worker);
+  }
+}
+
 void list_lives(RollCall& call) {
   static const std::map<WorkerId, LatestLife> kNone;
   const auto& earlier = call.analysed_run < call.before.runs.size() ? call.before.runs[call.analysed_run].lives : kNone;
@@ -101,36 +151,33 @@ void list_lives(RollCall& call) {
     const LatestLife& life = found->second;
     if (life.is_lost()) call.lost.push_back(worker);
     const bool only_stopped = !life.is_lost() && call.silent.contains(worker) && !call.at_fault.contains(worker);
-    if (life.state == LifeState::terminated || only_stopped) call.result.spec.terminated.push_back(worker);
+    if ((life.state == LifeState::terminated && life.is_lost()) || only_stopped)
+      call.result.spec.terminated.push_back(worker);
     const auto last = earlier.find(worker);
-    const bool rested = last != earlier.end() && last->second.state == LifeState::ended && life.began >= call.start &&
-                        last->second.until < call.start;
-    if (rested || (life.state == LifeState::ended && life.until < call.start)) call.result.spec.ended.push_back(worker);
+    const auto was_over = [&](const LatestLife& each) {
+      return (each.state == LifeState::ended || each.written_off) && each.until < call.start;
+    };
+    const bool rested = last != earlier.end() && was_over(last->second) && life.began >= call.start;
+    if (rested || (was_over(life) && !call.expired.contains(worker))) call.result.spec.ended.push_back(worker);
   }
 }
 
-// Rule 3, for elastic runs. Those that are not analysed list only the processes that were never heard.
+// Launches that are not analysed list only the processes that were never heard.
 void list_owed(RollCall& call) {
-  const bool deserted = call.result.table.replaced.empty() && call.all_leave;
-  for (const auto& [i, vouching] : call.vouchings) {
-    Run& run = call.runs()[i];
-    const Owed owed = settle_accounts(run, vouching, call.fenced.window, deserted);
-    call.expired.insert(owed.written_off.begin(), owed.written_off.end());
-    call.replaced.insert(owed.in_doubt.begin(), owed.in_doubt.end());
-    if (i != call.analysed_run) {
-      call.replaced.insert(owed.unheard.begin(), owed.unheard.end());
-      continue;
-    }
-    for (const WorkerId worker : relieved_in(call, run)) call.at_fault.erase(worker);
-    for (const auto& [worker, stopped] : owed.unanswered) list(call, {0, call.analysed_run}, worker, stopped);
-    for (const WorkerId worker : owed.lost) {
-      call.enrol(worker) ? call.lost.push_back(worker) : list(call, {0, call.analysed_run}, worker);
-      if (!was_stopped(call, {run.lives.at(worker).source, call.analysed_run}, worker)) call.at_fault.insert(worker);
-    }
-    std::set<WorkerId> listed = call.silent;
-    listed.insert(call.lost.begin(), call.lost.end());
-    std::ranges::set_difference(listed, call.at_fault, std::back_inserter(call.result.spec.terminated));
+  for (Run& run : call.runs()) {
+    if (!run.untracked || run.untracked->from >= call.end) continue;
+    call.replaced.insert(run.untracked->worker);
+    if (run.untracked->until < call.end) call.expired.insert(std::exchange(run.untracked, {})->worker);
   }
+  for (const WorkerId worker : relieved_in(call, call.current())) call.at_fault.erase(worker);
+  for (const auto& [i, vouching] : call.vouchings) {
+    list_unanswered(call, i, vouching);
+    list_failed(call, i);
+  }
+  if (!call.current().launch.is_elastic()) return;
+  std::set<WorkerId> listed = call.silent;
+  listed.insert(call.lost.begin(), call.lost.end());
+  std::ranges::set_difference(listed, call.at_fault, std::back_inserter(call.result.spec.terminated));
 }
 
 }  // namespace holdup::assembler::roll_call

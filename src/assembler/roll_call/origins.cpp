@@ -43,17 +43,17 @@ void note_unstated_life(RollCall& call, const Origin& origin, WorkerId worker, c
 }
 
 void readmit_by_segments(RollCall& call, std::multimap<Incarnation, SourceId>& by_process) {
-  if (call.result.table.replaced.empty()) return;
+  if (call.result.table.absent.empty()) return;
   std::set<Incarnation> unnamed;
   for (const auto& [key, delivered] : call.fenced.segments) {
     if (!call.origins.contains(key)) unnamed.insert(segment::process_of(key.incarnation));
   }
-  for (Run& replaced : call.result.table.replaced) {
-    for (auto each = replaced.sources.begin(); each != replaced.sources.end();) {
+  for (Run& absent : call.result.table.absent) {
+    for (auto each = absent.sources.begin(); each != absent.sources.end();) {
       const SourceId id = each->first;
       const Incarnation process = (each++)->second.process;
       if (!unnamed.contains(process)) continue;
-      call.readmit(replaced, id);
+      call.readmit(absent, id);
       by_process.emplace(process, id);
     }
   }

@@ -11,10 +11,10 @@ Run& run_of(std::vector<Run>& runs, const wire::Launch& launch) {
 
 void note_break(Run& run, Nanos time) { run.broken_at = run.broken_at == 0 ? time : std::min(run.broken_at, time); }
 
-Run* RollCall::among_replaced(SourceId id) {
-  std::vector<Run>& replaced = result.table.replaced;
-  const auto found = std::ranges::find_if(replaced, [id](const Run& run) { return run.sources.contains(id); });
-  return found == replaced.end() ? nullptr : &*found;
+Run* RollCall::among_absent(SourceId id) {
+  std::vector<Run>& absent = result.table.absent;
+  const auto found = std::ranges::find_if(absent, [id](const Run& run) { return run.sources.contains(id); });
+  return found == absent.end() ? nullptr : &*found;
 }
 
 void RollCall::admit(const wire::Launch& launch, SourceId id, Source known) {
@@ -25,9 +25,13 @@ void RollCall::admit(const wire::Launch& launch, SourceId id, Source known) {
   showings[id].run = static_cast<std::size_t>(&run - runs().data());
 }
 
-void RollCall::readmit(Run& replaced, SourceId id) {
-  admit(replaced.launch, id, std::move(replaced.sources.extract(id).mapped()));
+void RollCall::readmit(Run& absent, SourceId id) {
+  admit(absent.launch, id, std::move(absent.sources.extract(id).mapped()));
   showings.at(id).known_until = source(id).heard_until;
+  showings.at(id).lives_heard = source(id).lives_heard;
+  // The job may have had no reports meanwhile, so its workers are `missed` like a new source's.
+  if (Source& known = source(id); known.is_long_silent())
+    known.unstated.insert(known.workers.begin(), known.workers.end());
 }
 
 bool RollCall::enrol(WorkerId worker) {
@@ -36,9 +40,14 @@ bool RollCall::enrol(WorkerId worker) {
   return enrolled.contains(worker);
 }
 
-const wire::Vouch* RollCall::dismissal_of(std::size_t run, cluster::Handle handle, WorkerId worker) const {
+const wire::Vouch* RollCall::dismissal_of(std::size_t run, WorkerId worker) const {
   const auto vouching = vouchings.find(run);
-  return vouching == vouchings.end() ? nullptr : vouching->second.dismissal_of(handle, worker);
+  return vouching == vouchings.end() ? nullptr : vouching->second.dismissal_of(worker);
+}
+
+void RollCall::note_exit(std::size_t run, const Source& known) {
+  if (!vouchings.contains(run)) return;
+  for (const WorkerId worker : known.workers) vouchings.at(run).note_exit(worker);
 }
 
 }  // namespace holdup::assembler::roll_call

@@ -6,7 +6,7 @@
 #include <set>
 
 #include "assembler/attendance.hpp"
-#include "assembler/elastic_run.hpp"
+#include "assembler/vouching.hpp"
 
 namespace holdup::assembler::roll_call {
 
@@ -32,7 +32,8 @@ struct Showing {
   Nanos known_until = kNever;    // when the table had last heard of it, if it was in the table
   bool closed_the_last = false;  // and so named every worker that had run by then
   bool has_segments = false, analysed = false;
-  bool drops_out = false;                       // of its run, as it has expired or been replaced
+  bool drops_out = false;                       // of its run, to be among the absent
+  std::uint64_t lives_heard = 0;                // as the table had it
   std::map<WorkerId, wire::Life> lives;         // as it closed the window
   std::map<segment::Key, std::uint16_t> named;  // likewise
   std::map<segment::Key, wire::Recorded> shed;  // those of them with slices that were
@@ -51,14 +52,15 @@ struct RollCall {
   std::vector<Run>& runs() { return result.table.runs; }
   Run& current() { return runs()[analysed_run]; }
   Source& source(SourceId id) { return runs()[showings.at(id).run].sources.at(id); }
-  Run* among_replaced(SourceId id);
+  Run* among_absent(SourceId id);
   void admit(const wire::Launch& launch, SourceId id, Source known);
-  void readmit(Run& replaced, SourceId id);
+  void readmit(Run& absent, SourceId id);
   bool has_opened(SourceId id, WorkerId worker) { return std::ranges::binary_search(source(id).workers, worker); }
   // Whether the analysis has a place for the worker. Each holder keeps an elastic job to the limit, but not all
   // together.
   bool enrol(WorkerId worker);
-  const wire::Vouch* dismissal_of(std::size_t run, cluster::Handle handle, WorkerId worker) const;
+  const wire::Vouch* dismissal_of(std::size_t run, WorkerId worker) const;
+  void note_exit(std::size_t run, const Source& known);
   bool leaves(SourceId id) const { return showings.at(id).departs || showings.at(id).drops_out; }
 
   const cluster::SourceTable& before;
@@ -71,7 +73,8 @@ struct RollCall {
   std::map<segment::Key, Origin> origins;
   Overlaps overlaps{fenced.window};
   bool any_analysed = false;
-  bool all_leave = false;                            // no source stays in any run
+  // Those that sources state of a worker whose latest life is another's, the oldest source first.
+  std::map<std::tuple<Nanos, SourceId, WorkerId>, LatestLife> rival_lives;
   std::map<std::size_t, cluster::Turnout> turnouts;  // by elastic run
   std::map<std::size_t, Vouching> vouchings;         // likewise
   std::set<WorkerId> at_fault;  // those of the silent that some process lacks which was not stopped on purpose
@@ -86,6 +89,10 @@ void hear_statements(RollCall& call);
 void hear_stops(RollCall& call);
 void hear_coordinators(RollCall& call);
 
+// lives.cpp
+void note_life(RollCall& call, const Statement& statement, const wire::Life& stated);
+void choose_lives(RollCall& call);
+
 // origins.cpp
 void trace_segments(RollCall& call);
 
@@ -96,8 +103,10 @@ void count_generation(RollCall& call);
 void name_version(RollCall& call);
 
 // listing.cpp
+void list_silent(RollCall& call, WorkerId worker);
 void list_undelivered(RollCall& call);
 void list_shed(RollCall& call);
+void follow_orders(RollCall& call);
 void list_lives(RollCall& call);
 void list_owed(RollCall& call);
 
@@ -105,7 +114,8 @@ void list_owed(RollCall& call);
 void note_vanishing(RollCall& call);
 
 // expiry.cpp
-void expire(RollCall& call);
-void list_replaced(RollCall& call);
+void note_relaunches(RollCall& call);
+void stop_waiting(RollCall& call);
+void list_absent(RollCall& call);
 
 }  // namespace holdup::assembler::roll_call

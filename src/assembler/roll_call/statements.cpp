@@ -13,22 +13,6 @@ void note_death(Source& known, Nanos time) {
   known.died_by = known.died_by == 0 ? time : std::min(known.died_by, time);
 }
 
-void note_life(RollCall& call, Run& run, const Statement& statement, const wire::Life& stated) {
-  const bool closes = statement.closes(call.fenced.window);
-  if (!closes && stated.began >= call.end) return;  // a hello may be filed under a window long past
-  LatestLife life{statement.source, stated.state, stated.began, std::min(stated.until, call.end)};
-  if (!closes && stated.until > call.end) life.state = LifeState::running;
-  if (life.state == LifeState::running && statement.kind == Statement::Kind::goodbye) life.state = LifeState::failed;
-  if (life.is_lost() && life.until >= call.start) note_break(run, life.until);
-  Nanos& heard_until = call.source(statement.source).heard_until;
-  heard_until = std::max(heard_until, life.until);
-
-  const auto order = [](const LatestLife& each) { return std::tuple(each.until, each.began, each.state); };
-  LatestLife& latest = run.lives.try_emplace(stated.worker, life).first->second;
-  const bool corrects = closes && latest.source == statement.source && latest.state <= LifeState::expired;
-  if (corrects || order(life) > order(latest)) latest = life;
-}
-
 // A provisional watermark comes first, and may tell of less that was shed.
 void note_recorded(RollCall& call, wire::Recorded recorded, Showing& showing) {
   const segment::Key key{recorded.worker, recorded.incarnation};
@@ -49,7 +33,9 @@ void note_workers(RollCall& call, const Statement& statement) {
     WindowId from = call.lacking_from.at(statement.source);
     // An earlier hello may have told of the lost windows before the source knew of this worker.
     const Nanos known_until = call.showings.at(statement.source).known_until;
-    const bool lived_since = known_until != kNever && (life.state == LifeState::running || life.until > known_until);
+    const bool returns = was_unstated && call.source(statement.source).is_long_silent();
+    const bool lived_since =
+        known_until != kNever && !returns && (life.state == LifeState::running || life.until > known_until);
     // A new source that says it lacks nothing had been known to a ledger that a restore has since undone.
     const bool was_forgotten = known_until == kNever && life.state == LifeState::running && from >= call.fenced.window;
     if ((lived_since || was_forgotten) && life.first_window() > 0) from = std::min(from, life.first_window());
@@ -68,7 +54,7 @@ void note_workers(RollCall& call, const Statement& statement) {
 }
 
 void hear(RollCall& call, const Statement& statement) {
-  if (Run* replaced = call.among_replaced(statement.source)) call.readmit(*replaced, statement.source);
+  if (Run* absent = call.among_absent(statement.source)) call.readmit(*absent, statement.source);
   if (!call.showings.contains(statement.source)) {
     call.admit(statement.launch, statement.source,
                {.began = statement.began,
@@ -98,7 +84,7 @@ void hear(RollCall& call, const Statement& statement) {
   note_workers(call, statement);
   for (const wire::Life& life : statement.lives) {
     if (closes) showing.lives[life.worker] = life;
-    if (life.was_lived()) note_life(call, run, statement, life);
+    if (life.was_lived()) note_life(call, statement, life);
   }
   if (!run.launch.is_elastic()) return;
   call.turnouts[showing.run].add(statement);
@@ -107,11 +93,11 @@ void hear(RollCall& call, const Statement& statement) {
   call.source(statement.source).workers.assign(still_stated.begin(), still_stated.end());
   call.source(statement.source).unstated.clear();
   run.coordinated |= statement.coordinated;
-  if (const auto& untracked = statement.untracked) run.untracked = untracked->with(run.untracked.value_or(*untracked));
+  if (const auto& untracked = statement.untracked) run.untracked = run.untracked.value_or(*untracked).with(*untracked);
 }
 
 void note_death(RollCall& call, SourceId id, Nanos time) {
-  Run* run = call.showings.contains(id) ? &call.runs()[call.showings.at(id).run] : call.among_replaced(id);
+  Run* run = call.showings.contains(id) ? &call.runs()[call.showings.at(id).run] : call.among_absent(id);
   if (run != nullptr) note_death(run->sources.at(id), time);
 }
 
@@ -119,7 +105,7 @@ void note_death(RollCall& call, SourceId id, Nanos time) {
 void note_execs(RollCall& call) {
   const auto process_of = [](const wire::Whereabouts& each) { return std::tuple(each.machine, each.pid, each.born); };
   std::multimap<decltype(process_of({})), Source*> silent;
-  for (std::vector<Run>* all : {&call.runs(), &call.result.table.replaced}) {
+  for (std::vector<Run>* all : {&call.runs(), &call.result.table.absent}) {
     for (Run& run : *all) {
       for (auto& [id, known] : run.sources) {
         const bool closed = call.showings.contains(id) && call.showings.at(id).closed;
@@ -157,6 +143,7 @@ void begin(RollCall& call) {
       call.showings[id].closed_the_last = known.heard_until == 0 && last_close == call.start;
       if (known.heard_until == 0) known.heard_until = last_close;
       call.showings[id].known_until = known.heard_until;
+      call.showings[id].lives_heard = known.lives_heard;
     }
     for (auto& [worker, life] : call.runs()[i].lives) {
       if (life.until == 0) life.until = last_close;
@@ -191,6 +178,7 @@ void hear_statements(RollCall& call) {
     for (const auto& [id, time] : statement->deaths) note_death(call, id, time);
   }
   note_execs(call);
+  choose_lives(call);
 }
 
 // A stop may be filed under an earlier window too, and counts there if the source did not live to close it.
@@ -199,7 +187,7 @@ void hear_stops(RollCall& call) {
     if (stop.kind != Statement::Kind::stop) continue;
     const bool is_gone = stop.stopped_at < call.end;
     if (is_gone) note_death(call, stop.source, stop.stopped_at);
-    if (is_gone && call.among_replaced(stop.source) == nullptr) {
+    if (is_gone && call.among_absent(stop.source) == nullptr) {
       WindowId& deadline = call.result.table.departed[stop.source];
       deadline = std::max(deadline, stop.deadline);
     }
@@ -212,10 +200,6 @@ void hear_stops(RollCall& call) {
     showing.departs |= is_gone;
     Run& run = call.runs()[showing.run];
     stop_lives(run, stop, call.start);
-    if (!is_gone || !run.launch.is_elastic()) continue;
-    cluster::Presence presence{.began = call.source(stop.source).began, .left = stop.stopped_at};
-    for (const WorkerId worker : call.source(stop.source).workers) presence.opened[worker] = presence.began;
-    cluster::merge(call.turnouts[showing.run].sources, stop.source, presence);
   }
 }
 
@@ -226,7 +210,17 @@ void hear_coordinators(RollCall& call) {
     cluster::Turnout& turnout = call.turnouts[i];
     const auto polled = std::ranges::find(call.fenced.polled, call.runs()[i].launch, &cluster::Turnout::launch);
     if (polled != call.fenced.polled.end()) turnout.hindsight = polled->hindsight;
-    call.vouchings.try_emplace(i, i < call.before.runs.size() ? call.before.runs[i] : kNew, turnout,
+    // The vouches of a launch go with the last of its sources, once another has followed it.
+    Run& run = call.runs()[i];
+    const auto has_superseded = [&](const Run& each) {
+      return each.launch == run.launch &&
+             std::ranges::any_of(std::views::values(each.sources),
+                                 [](const Source& known) { return known.superseded && !known.is_long_silent(); });
+    };
+    const auto is_superseded = [](const auto& entry) { return entry.second.superseded; };
+    if (!has_superseded(run) && std::ranges::none_of(call.result.table.absent, has_superseded))
+      std::erase_if(run.vouches, is_superseded);
+    call.vouchings.try_emplace(i, i < call.before.runs.size() ? call.before.runs[i] : kNew, run.vouches, turnout,
                                call.fenced.window);
   }
 }

@@ -47,6 +47,7 @@ void Source::change(const Life& life, SliceId slice) {
 
 void Source::open(segment::Key key, Nanos began) {
   Life life{{key.worker, LifeState::running, began, began, 0}, ++openings_, key.incarnation, slice_at(began)};
+  life.stated.serial = life.serial;
   if (const auto last = latest_.find(key.worker); last != latest_.end())
     life.stated.earlier_windows = std::max<WindowId>(window_at(began) - last->second.stated.first_window(), 0);
   running_[key] = life;
@@ -91,6 +92,7 @@ void Source::take_back(wire::Life life, Nanos at) {
   if (known != latest_.end() && known->second.stated.began > life.began) return;
   const bool own = known != latest_.end() && known->second.stated.began == life.began;
   Life failed = own ? known->second : Life{life, ++openings_};
+  if (!own) failed.stated.serial = 0;
   failed.stated.state = std::max({failed.stated.state, life.state, LifeState::failed});
   change(failed, slice_at(std::max({at, failed.stated.until, window_start(next_)})));
 }

@@ -61,7 +61,7 @@ class Sources {
   std::string version_;
   wire::Whereabouts whereabouts_;
   std::function<std::uint64_t()> random_;
-  Vouches vouches_;
+  Vouches vouches_{random_};
   wire::Deaths deaths_;
   std::list<Source> all_;  // oldest first
 };

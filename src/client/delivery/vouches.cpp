@@ -5,25 +5,16 @@
 #include "base/limits.hpp"
 
 namespace holdup::client {
-namespace {
-
-// A prime, so that a coarse clock reaches every remainder. It is small, as larger serials take more room in the ledger.
-constexpr Nanos kFirstSerials = 32'749;
-
-}  // namespace
 
 void Vouches::coordinate(Nanos from) {
   coordinating_ = true;
   sure_from_ = from;
-  // Peers recognise a vouch that a clock's jump has moved by its serial and its distance from this call. A coordinator
-  // that restarts may repeat the distance, so it must not count from the same number.
-  made_ += static_cast<std::uint32_t>(from % kFirstSerials);
 }
 
-void Vouches::vouch(WorkerId first, std::uint32_t count, Nanos at) {
+void Vouches::vouch(WorkerId first, std::uint32_t count, Nanos at, bool adopted) {
   at = std::max(at, acknowledged_until_);  // the clock may have jumped back
-  standing_[first] = {.first = first, .count = count, .began = at, .serial = ++made_};
-  if (coordinating_ && sure_from_ < at) standing_[first].coordinated_from = sure_from_;
+  serial_ = serial_ == 0 ? static_cast<std::uint32_t>(random_()) : serial_ + 1;
+  standing_[first] = {.first = first, .count = count, .began = at, .serial = serial_, .adopted = adopted};
 }
 
 void Vouches::dismiss(WorkerId first, wire::Dismissal dismissal, Nanos at) {
@@ -63,8 +54,8 @@ void Vouches::note_acknowledged(WindowId window) {
   }
 }
 
-// After a pause, even an acknowledged vouch may have a time that is too early, so all that stand move forward, and
-// peers match them afresh. Nothing moves back into a window that is acknowledged, or forward past the present.
+// After a pause, even an acknowledged vouch may have a time that is too early, so all that stand move forward.
+// Nothing moves back into a window that is acknowledged, or forward past the present.
 void Vouches::move_by(Nanos step, Nanos present) {
   const auto step_for = [&](Nanos time) { return std::min(step, std::max<Nanos>(present - time, 0)); };
   const auto move = [this](Nanos& time, Nanos by) {
@@ -77,7 +68,6 @@ void Vouches::move_by(Nanos step, Nanos present) {
   }
   const auto shift = [&](wire::Vouch& vouch) {
     if (vouch.is_dismissed() && vouch.until < acknowledged_until_) return;
-    move(vouch.coordinated_from, step_for(vouch.began));
     for (Nanos* time : {&vouch.began, &vouch.until}) move(*time, step_for(*time));
   };
   for (auto& [first, vouch] : standing_) shift(vouch);

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 
 #include "wire/statement.hpp"
@@ -15,9 +16,11 @@ namespace holdup::client {
 
 class Vouches {
  public:
+  explicit Vouches(std::function<std::uint64_t()> random) : random_(std::move(random)) {}
+
   void coordinate(Nanos from);
   // The block overlaps none that stands.
-  void vouch(WorkerId first, std::uint32_t count, Nanos at);
+  void vouch(WorkerId first, std::uint32_t count, Nanos at, bool adopted = false);
   // Does nothing unless a block that stands begins there.
   void dismiss(WorkerId first, wire::Dismissal dismissal, Nanos at);
   void stop_all(Nanos at);
@@ -35,7 +38,8 @@ class Vouches {
   std::deque<wire::Vouch> dismissed_;  // in that order
   std::optional<wire::Untracked> untracked_;
   Nanos acknowledged_until_ = 0;
-  std::uint32_t made_ = 0;
+  std::function<std::uint64_t()> random_;
+  std::uint32_t serial_ = 0;  // of the last vouch
 };
 
 }  // namespace holdup::client

@@ -22,6 +22,7 @@ std::vector<wire::Life> revised_lives(const Account& account, Exit exit) {
     if (exit == Exit::failure && life.state == ended) revised.emplace_back(life).state = failed;
     if (exit == Exit::termination && life.state == failed) revised.emplace_back(life).state = terminated;
   }
+  for (wire::Life& life : revised) life.serial = 0;
   return revised;
 }
 

@@ -18,7 +18,7 @@ void Coordination::coordinate() {
   if (!std::exchange(coordinating_, true)) calls_.coordinated_from = clock_.now();
 }
 
-void Coordination::vouch(WorkerId first, std::uint32_t count) {
+void Coordination::vouch(WorkerId first, std::uint32_t count, bool adopted) {
   require_allowed();
   if (count == 0 || std::uint64_t{first} + count > kWorkerNumbers) {
     throw Error("a block has at least one worker, and its numbers are below " + std::to_string(kWorkerNumbers));
@@ -31,7 +31,8 @@ void Coordination::vouch(WorkerId first, std::uint32_t count) {
   if (standing_.size() == kMaxWorkers) {
     throw Error("a coordinator vouches for at most " + std::to_string(kMaxWorkers) + " processes at once");
   }
-  calls_.vouches.push_back(standing_[first] = {first, count, clock_.now()});
+  calls_.vouches.push_back(
+      standing_[first] = {.first = first, .count = count, .began = clock_.now(), .adopted = adopted});
 }
 
 bool Coordination::dismiss(WorkerId worker, wire::Dismissal dismissal) {

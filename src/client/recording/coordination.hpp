@@ -28,7 +28,7 @@ class Coordination {
 
   void coordinate();
   // Throws Error if the block is out of range, overlaps another, or is one too many.
-  void vouch(WorkerId first, std::uint32_t count);
+  void vouch(WorkerId first, std::uint32_t count, bool adopted = false);
   // Returns whether the worker was in a block.
   bool dismiss(WorkerId worker, wire::Dismissal dismissal);
 

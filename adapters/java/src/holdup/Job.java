@@ -108,10 +108,16 @@ public final class Job implements AutoCloseable {
 
   /**
    * For the coordinator of an elastic job: one process, whose workers' numbers are among the `count` from `first` on,
-   * may have work from now. This call and the next two throw IllegalArgumentException in any other job.
+   * may have work from now. No other process of the run may ever get these numbers. This call and the next three
+   * throw IllegalArgumentException in any other job.
    */
   public void vouch(int first, int count) {
     tell(() -> checked(Native.vouch(pointer, first, count)));
+  }
+
+  /** The same for a process that another coordinator may have vouched for, with exactly this block. */
+  public void adopt(int first, int count) {
+    tell(() -> checked(Native.adopt(pointer, first, count)));
   }
 
   /** The process whose block has this number has gone, so reports stop waiting for it. */

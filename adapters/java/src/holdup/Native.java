@@ -127,6 +127,8 @@ final class Native {
 
   static native int vouch(long job, int first, int count);
 
+  static native int adopt(long job, int first, int count);
+
   static native int dismiss(long job, int number, boolean lost);
 
   static native int coordinate(long job);

@@ -1,0 +1,62 @@
+# One rule for `complete`
+
+## The problem
+
+In 91d9e291 `complete` meant that no rule had found a reason to list anybody. Testers showed five ways to make it false on real processes (309, 1105, 1264, 1301, 1302), and four to make reports partial for no cause (1102, 1104, 1110, 1112). Each was a guess that ran out, or a guess that was absent: a silent process expired after 60 s, a vouch was matched with a process by timestamps, and lives were ordered by their clocks.
+
+## The rule
+
+[The manual](../docs/guarantees.md#3-nothing-is-silently-missing) has it in four sentences. `tests/model` has two Spin models, with their mutants.
+
+## Decisions
+
+### What shows that a worker ran
+
+| option | why not |
+|---|---|
+| A receive whose send the look-ups do not find | They go back 10 s, and give up at once on a sender with no segments. A successor that counts from 0 again looks like a backlog. |
+| A receive that wakes its receiver | A process upstream of the bottleneck never wakes anybody. |
+| A collective that an ended member used to enter | A group's members may change. The testers' own jobs close a process and carry on with the barrier, and expect no listing. So **a cut-off successor that only takes part in collectives is still not seen.** |
+| **More receives than sends** | Chosen. It needs one number for each worker, and a late message shows nothing however late it is. |
+
+The count is unknown across a gap, so there it is raised to one window's sends. On 139 recordings of Flink, Spark, Dask, PyTorch and MPI, the workers listed, the confirmations and the number of rows were the same in every window as in 91d9e291.
+The simulation found two faults in the count: a new generation forgot it, and a launch that takes the job in mid-run has messages in flight that nobody counted. Sends that are never received inflate it, and delay the listing by as many messages.
+
+### What names a process
+
+I first meant to add a ticket that the process presents. But a block of worker numbers is already presented, and Spark and Dask never reuse one. So the block is the ticket, and neither adapter changed.
+
+What was left was a coordinator's failover. A repeated vouch cannot be told from a reused block, which is bug 309. To read "vouch before `coordinate`" as "the same process" would have needed no new call, but would have made 309 worse: false at once, and not after 60 s. So a repeat is a mistake that keeps the block listed, and the new `holdup_adopt` says "the same process".
+`vouch` does not refuse a reused block. Python and Java would throw into the job, and a program that ignored the error would have an unvouched process.
+
+I tried on paper to keep reuse by counting: k vouches need k processes. It fails if the two processes are heard in the other order and the first says goodbye.
+**Spin found two more things that I had missed.** A reused block hides a process if the first vouch was never acknowledged, and also if the second process is heard before its vouch. Nothing at the cluster can show either, so "never reuse a block" is a duty, and the check is only a net under it.
+
+### Is a successor "a new launch"?
+
+A process that is killed and replaced in another container gives no proof of its exit. To list it for good would make every such restart need an operator. So a process whose workers have all been opened elsewhere has left, after the same 60 windows as before. If it works on unheard after that, only its messages can list it.
+
+A job with no `run` has no name for its launch. It is taken to be launched anew when a process begins while no member is heard, and that is undone if a member comes back. Comparing starting times would have dropped a cut-off member as soon as all the others had turned over.
+
+### The order of lives
+
+A source counts its lives. Between sources, the later life is the one that the cluster heard of later, and a failure wins a tie. I first let an end count only in a window in which its life ran. Two existing stories then failed: a successor that runs and ends wholly unheard must end its predecessor's silence. So that one case still asks the clocks, and only as a second condition. Spin then found that of two failures the later must be kept, or an end between them clears both.
+
+The price is a needless listing. If a worker fails in one process, and runs and ends in another, and the cluster first hears of both in one window, the failure stands.
+
+## Tests that were replaced
+
+Somebody who did not write the change should check these.
+
+| old | new |
+|---|---|
+| `Coordinated.SoIsOneThatHasExpired`, `Pair.AProcessThatExpiredWhileCutOff…`, `Attend.ASourceWithNoWatermark…`, `Attend.ASourceThatOnlyABareAttendanceHeard…`, `Outage.WindowsThatItSkips…` (now with a `run`) | The same stories, in which the listing never ends. |
+| `Lives.AJobThatHasDiedAlone…`, `Coordinated.ACleanShutdown…`, `Coordinated.OneThatRunsOnUnheard…`, `test_a_clean_shutdown_harms_nobody`, and the checker's rule for a gap | The same listings, with no `expired`, as the process stays on the roster. |
+| Twelve tests of doubts in `new_coordinators_test.cpp`, and those of `reused_blocks_test.cpp` | `ReusedBlock.*`: five stories in four shapes, each listed for 130 windows. Five tests that reuse gives complete reports are gone with that behaviour. |
+| `Coordinated.OrWhileItsCoordinatorIsCutOff` | The coordinator now dismisses the process that finished. Without that, the late vouch is listed. |
+| `Coordinated.TheTableForgetsThoseThatHaveLeft` compared sizes | It checks the contents. The vouch of a killed process with no proof of exit is kept, up to 1,024. |
+| `Attend.VouchesThatComeAndGo…` wanted 60 s more of partial reports | Each window that lacks a process is partial. |
+| `Numbers.AWaitForAWorkerThatNobodyHasHeardOf…`, and three stories in `lives_test.cpp` and `returns_test.cpp` | They list a worker whose message was received. |
+| The simulation's `tenancy.cpp`, and its excuses that a minute had passed or that a close had released a process | A source may leave only if it is dead, dismissed or launched anew. |
+| The simulation reused blocks, and received messages that nobody sent | It does neither. An operator dismisses those that nobody can know of, 20 s after the faults end. |
+| The oracle refused any listing of a failure that a later end had mended | It allows the needless listing above. |
