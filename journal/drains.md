@@ -17,7 +17,7 @@ A keeper used to remember what it had dropped since its start, and the failed pe
 Each keeper now works out for itself whether its limits would keep a report, by running its own rule of eviction on a store with that report added. It needs no memory of the past.
 A list of reports names the files that cannot be read, and a keeper that lacks those and has room says so. That is all that a drain waits for.
 
-By reading, there were two more forms. A keeper that had restarted tried for ever to fetch a forgotten job that only the failed disk still listed. And a fleet's new keeper could choose the hung disk as its source though another peer had the same reports. Failed disks now come last, and are not asked for what there is no room for. Neither form has a test of its own.
+By reading, there were two more forms. A keeper that had restarted tried for ever to fetch a forgotten job that only the failed disk still listed. And a new keeper could choose the hung disk as its source though another peer had the same reports. Failed disks now come last, and are not asked for what there is no room for. `ForgottenJob.ThatOnlyAHungDiskStillLists*` and `IsFetchedFromADiskThatWorks*` test them.
 
 **What is left.** A drain still waits if the failed disk has the last copy of a report, and a peer that stays has room for it, such as a new peer with a larger budget. `status` says so. I considered waiting only if two peers have room, since only then is a second copy promised. That would end such a drain, but `OneThatHasFailedIsNotDrainedOfReportsThatOthersWouldKeep` guards a promise of the manual, so I kept it.
 

@@ -121,6 +121,34 @@ TEST_F(ForgottenJob, IsWholeOnThePeersThatStayBeforeTheOnlyOneThatHadItAllIsDrai
   for (const char* staying : {"a", "b", "c"}) EXPECT_EQ(held(staying, "old"), std::pair(WindowId{1}, kLast));
 }
 
+TEST_F(ForgottenJob, ThatOnlyAHungDiskStillListsHoldsUpNeitherARestartNorItsDrain) {
+  retention.windows = 100;
+  start("d");
+  give({"a", "b", "c", "d"}, {report("later", 2 * kLast, 0)});
+  publish({report("later", 2 * kLast, 0)});
+  for (const char* address : {"a", "b", "c"}) restart_with_its_disk(address);
+  peers.at("d").loop.hang_disk_for(3600 * kSecond);
+  peers.at("d").passes_probe = false;
+  give({"d"}, history("old", kLast));
+  world.run_for(15 * kSecond);
+  restart_with_its_disk("a");
+  EXPECT_TRUE(run_until([&] { return peers.at("a").node.status().ready; }, 30 * kSecond));
+  drain("d");
+  EXPECT_TRUE(run_until([&] { return drained("d"); }, 30 * kSecond));
+}
+
+TEST_F(ForgottenJob, IsFetchedFromADiskThatWorksThoughAHungOneListsItFirst) {
+  give({"a", "b", "c"}, history("old", kLast));
+  forget();
+  peers.at("a").loop.hang_disk_for(3600 * kSecond);
+  peers.at("a").passes_probe = false;
+  start("d");
+  world.run_for(5 * kSecond);
+  drain("a");
+  ASSERT_TRUE(run_until([&] { return drained("a"); }, 60 * kSecond));
+  EXPECT_EQ(held("d", "old"), std::pair(WindowId{1}, kLast));
+}
+
 TEST_F(ForgottenJob, IsFetchedAmongMoreThanOneReplyLists) {
   for (int job = 0; job < 1100; ++job) give({"b", "c"}, history(std::to_string(job), 1));
   forget();
