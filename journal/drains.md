@@ -35,4 +35,6 @@ The last two changes were not measured apart. A window of over half a million ev
 
 ## Tests
 
+`failed_disk_is_never_drained.py` freezes a real file system while a pin is written. That drain did not end in 90 s in 0.5.0, and now took 1 s.
+
 The expected failures of 924, 1015 and 1262 pass unchanged. `PinOnADiskThatHangs.DoesNotHoldUpTheDrain` asked for the hung peer's own word, and now asks for the heir's. `OneThatHangsIsDrainedThoughItsOwnPinsNeverReport` and `ADrainWaitsForThePinsOnTheWordOfThePeersThatStay` show whose word counts.

@@ -13,10 +13,26 @@
 ## How it works
 
 Every peer makes the same plan from the same lists, and makes its own shelf match it. Third copies, and pins that are not kept, are whatever the plan does not give a peer, so they need no rules of their own.
-A copy first stops being offered, and is deleted once a later listing shows that the others have done their part. Until then it counts. So a pin that makes way no longer makes the cluster Degraded for some seconds, as it did.
+A copy first stops being offered, and is deleted once a later listing shows that the others have done their part. Until then it counts.
 
 While a shelf is absent, the plan gives up no pin for want of a second copy. To undo an absence without remembering it, the plan tries each peer as the one that takes the new copies. One of them is the peer where the old pins made way, so they fit.
 `AnAbsenceCostsNoPin` and `ShelvesThatAreRepackedAfterAnAbsenceKeepTheirLastPins`, with 1,000 random absences, pass with their assertions unchanged.
+
+## On real processes
+
+Six peers with `--tolerate 2` and quotas of about five pins, and five jobs with an incident each every 6 s. These are single runs on a busy machine.
+
+| step | pins | with three, two and one copies | status |
+|---|---|---|---|
+| 0.5.0 | 12 | 8, 2, 2 | Healthy |
+| upgraded | the same 12 | 6, 6, 0 | Degraded, and says why |
+| after new incidents | 9 | 9, 0, 0 | Healthy |
+| a peer is away for 20 s | 9 | 5, 4, 0 | Degraded |
+| it is back | the same 9 | 9, 0, 0 | Healthy |
+| one peer is drained, in 3 s | 7 | 7, 0, 0 | Healthy |
+
+I had expected that a pin which makes way would never make the cluster Degraded. While those incidents kept coming, 19 of 71 samples still were, against 43 of 71 in 0.5.0, and none of 72 with quotas that had room.
+Most pins that lacked copies then were 8 to 16 s old. Probably a keeper with a full shelf refuses or evicts a pin that ranks low, before the plan has retired the other copies. That was not traced.
 
 ## What it costs
 

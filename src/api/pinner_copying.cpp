@@ -98,7 +98,7 @@ Pinner::Tended Pinner::tend(const peer::Status& status, Copying copying, const s
   const PinTerms terms{status.redundancy, spares_inherited || std::ranges::any_of(status.peers, is_absent),
                        copying == Copying::all_but_the_latest ? being_written(status) : std::set<PinId>()};
   const PinPlan plan = plan_pins(shelves_, terms);
-  const Tended found = review(plan, terms, copy_failure_);
+  Tended found = review(plan, terms, copy_failure_);
   const auto is_new = [&](const auto& pin) { return pin.first.from >= started_in_; };
   if (status.ready && (plan.short_of_room == 0 || std::ranges::any_of(plan.keepers, is_new))) store_.adopt();
 

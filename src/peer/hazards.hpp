@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include <functional>
+#include <set>
 
 #include "peer/status.hpp"
 
@@ -46,8 +47,10 @@ inline std::vector<std::string> hazards(const Status& status) {
       found.push_back(fmt::format("peer {} {}", peer.address, state));
     }
   }
+  std::set<std::string> told{""};  // all peers know of the same pins
   for (const PeerState& peer : status.peers) {
-    if (!peer.pin_trouble.empty()) found.push_back(fmt::format("peer {} {}", peer.address, peer.pin_trouble));
+    if (told.insert(peer.pin_trouble).second)
+      found.push_back(fmt::format("peer {} {}", peer.address, peer.pin_trouble));
   }
   const cluster::Redundancy& redundancy = status.redundancy;
   const std::vector<std::string> members = addresses_of(status, &PeerState::ledger_member);
