@@ -91,10 +91,7 @@ class MachineJudge {
  public:
   MachineJudge(const Case& now, const std::map<std::string, Process>& all) : now_(now), is_alone_(all.size() == 1) {
     if (!is_alone_) others_ = typical_of(all, &MachineTotals::part);
-    // Processes that a slow one holds back have their cores to themselves.
-    typical_ = std::clamp(past_.usual_loss, others_.part(), kMostLost);
-    typical_crowding_ = std::clamp(ratio(now.before.usual_crowding, kOne + now.before.usual_crowding),
-                                   is_alone_ ? 0 : typical_of(all, &MachineTotals::crowding).crowding(), kMostLost);
+    if (!is_alone_) typical_crowding_ = typical_of(all, &MachineTotals::crowding).crowding();
     std::vector<Nanos> cpus;
     cpus.reserve(all.size());
     for (const auto& [name, process] : all) cpus.push_back(process.totals.cpu);
@@ -123,9 +120,11 @@ class MachineJudge {
  private:
   std::optional<MachineLoss> by_losses(const std::string& name, const Process& process, Ratio least) const {
     const MachineTotals& own = process.totals;
-    MachineLoss loss{.part = own.part(), .typical = typical_, .cause = kMachineCauses[main_cause(own, others_)]};
+    // Processes that a slow one holds back have their cores to themselves, and then their usual loss is the measure.
+    const Ratio typical = std::clamp(own.cpu > others_.cpu ? past_.usual_loss : 0, others_.part(), kMostLost);
+    MachineLoss loss{.part = own.part(), .typical = typical, .cause = kMachineCauses[main_cause(own, others_)]};
     const Ratio factor = loss.factor();
-    if (factor < least || of_window(times(own.busy, loss.part - typical_)) < kAllowance) return std::nullopt;
+    if (factor < least || of_window(times(own.busy, loss.part - typical)) < kAllowance) return std::nullopt;
     const auto known = past_.processes.find(name);
     const auto usual = known == past_.processes.end() ? MachinePast::Process{.cpu = typical_cpu_} : known->second;
     loss.bias = now_.has_past() ? usual.bias : Bias{factor, factor};
@@ -152,7 +151,7 @@ class MachineJudge {
   const MachinePast& past_ = now_.before.work.machines;
   const bool is_alone_;
   MachineTotals others_;
-  Ratio typical_ = 0, typical_crowding_ = 0;
+  Ratio typical_crowding_ = 0;
   Nanos typical_cpu_ = 0;
 };
 

@@ -55,9 +55,10 @@ void note_noise(const std::vector<Finding>& suspects, Past& next) {
   if (std::ssize(next.noise) > kMemory) next.noise.erase(next.noise.begin());
 }
 
-// What strikes now and then has no usual length to be set beside. It is as old as the job if it was as bad then.
+// What strikes now and then has no usual length to be set beside, and a process's usual loss says little of one
+// thread. Either is as old as the job if it was as bad then.
 void discount_start(const Case& now, Track& track, Finding& finding) {
-  if (!finding.is_fitful()) return;
+  if (!finding.is_fitful() && !finding.by_signs) return;
   if (now.before.age <= kRateSteps * now.span && now.before.restarts == 0)
     track.first_excess = std::max(track.first_excess, finding.excess);
   if (times(track.first_excess, kMostCredit) >= finding.excess) finding.since_start = 0;
