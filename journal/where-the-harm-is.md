@@ -28,7 +28,8 @@ These came later, from the drills, and were not all measured apart.
 | A stage that first runs in a job's first windows is not new, and a new stage stays accused only while the job is harmed. | leads in a healthy paced Flink job, 84 to 2 of 161 seconds |
 | A stage that takes the cores gets the excess of the stage that waits for them. | larger records, named for good after 7.9 s in place of 19.9 |
 | A restless stream's worker is slow only with its process, and has skew only with a heavy key. | SQL with a quota 16 to 20 of 21 |
-| A process whose blocked workers wait three times as long for each moment on a core lacks cores. | its scripted test only. **It did not mend the drill that suggested it,** a rival beside a stalling RocksDB, and I did not find out why. |
+| A process whose blocked workers wait three times as long for each moment on a core lacks cores. | its scripted test only, until the next change |
+| A process is held to the job's usual loss only while the others use less CPU than it does. The usual had been learnt in the warm-up, when every thread queued. | a rival beside a stalling RocksDB, 1 to 11 of about 20 windows, which still misses the 10 s; its pauses named after 2.1 s in place of 17.5. It cost **one window of a wrong restart,** for real collections in a warm-up that was mistaken for harm. |
 
 The first twelve drills' recordings were unseen data when the first six changes were done. Ten of them could be graded then. The release named 16 of 27 faults in 10 s, and the new judge 19.
 Healthy seconds with a confirmed finding fell from 153 to 72 of 1,482, but those with a lead **rose** from 133 to 178, through the "new" stage above. After the later changes, which were tuned on these recordings, the figures were 20, 72 and 96.
@@ -41,7 +42,17 @@ Healthy seconds with a confirmed finding fell from 153 to 72 of 1,482, but those
 | false spells in healthy time | 46 | 48 |
 | windows with the right `standing` | 99.0% | 98.4% |
 
-I read single jobs of those seeds while working, so they are not fresh.
+I read single jobs of those seeds while working, so they are not fresh, and the table is from before the last change. These were fresh, and have it:
+
+| `accuracy --random 1000 --mixed --tell 50 --first-seed 171000000` | release | after |
+|---|---|---|
+| owed windows that are right | 94.5% | 96.5% |
+| new faults named in 10 s, and confirmed | 560, 528 of 579 | 561, 528 |
+| windows that name the wrong machine, and those confirmed | 93, 18 | 90, 15 |
+| false spells in healthy time, and those confirmed | 25, 1 | **27,** 0 |
+| windows with the right `standing` | 99.6% | 99.9% |
+
+One known cost remains. In seed 170001289, a process of a paced job has waited for its cores from the start, and is now named for a few windows.
 
 ## Choices
 
