@@ -84,11 +84,12 @@ struct Summary {
   // Whether it has a finding that has not been so since the job began.
   bool has_fault() const { return (is_finding(kind) && !standing) || (!second.empty() && second[0].has_fault()); }
   // Whether the job has lost time in this window. A finding counts only where the report's health cannot say. A job
-  // that keeps up though a whole stage has become dearer, as after a deploy, is not harmed.
+  // that keeps up though a whole stage has become dearer, as after a deploy, is not harmed. Nor is one that works off a
+  // backlog.
   bool is_harmed() const {
     if (is_terminated || has_vanished) return false;
     if (health.loses_checkpoints) return true;
-    if (health.may_be_routine || (health.keeps_up && kind == "slow_operator")) return false;
+    if (health.may_be_routine || (health.keeps_up && (kind == "slow_operator" || kind == "unknown"))) return false;
     return health.is_bad() || is_silent || kind == "restarting" || (health.state != "fine" && has_fault() && !is_lead);
   }
   // Whether the job is down after a failure.

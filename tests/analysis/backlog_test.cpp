@@ -357,7 +357,7 @@ TEST(Troughs, PunctualBatchesAreNoGrowthWhereverTheWindowsEnd) {
       script.wait(0, now);
     }
     for (const Json& report : reports(script, 60))
-      ASSERT_THAT(report["verdict"]["text"], Not(HasSubstr("backlog"))) << period;
+      ASSERT_THAT(report["verdict"]["text"], Not(testing::ContainsRegex("backlog (is )?grow|working off"))) << period;
   }
 }
 

@@ -105,6 +105,14 @@ TEST(Elastic, ScalingDownIsAHarmIfLatencyGrows) {
   EXPECT_EQ(all.back()["verdict"]["advice"], "Give the join stage more workers.");
 }
 
+TEST(Elastic, AFaultSoonAfterScalingUpIsMeasuredAgainstTheLargerJob) {
+  const auto cost = [](WorkerId id, Nanos now) { return id == 5 && now > ms(22'000) ? 300 : 100; };
+  const Json last = Pool{with(2, 6, {.from = ms(10'350)}), cost}.play(32).back();
+  EXPECT_EQ(last["health"]["state"], "slower");
+  EXPECT_NEAR(last["verdict"].value("excess", 0.0), 1 - last["health"]["throughput"].get<double>(), 0.1);
+  EXPECT_GT(last["verdict"].value("lost_ms", 0), 3000);
+}
+
 TEST(Elastic, AFaultAfterScalingDownIsMeasuredAgainstTheSmallerJob) {
   const auto cost = [](WorkerId, Nanos now) { return now > ms(20'000) ? 200 : 100; };
   const std::vector<Json> all = Pool{with(4, 4, {.until = ms(8350)}), cost}.play(28);
@@ -266,7 +274,7 @@ TEST(Elastic, AJobThatHasLostTwoOfItsThreeSinksGetsNoAllClear) {
   script[3].silent_from = script[4].silent_from = kLost;
   const std::vector<Json> all = reports(as_elastic(script.cut(kWindows)));
   EXPECT_THAT(answers(all, 5, 20), ElementsAre("fine none"));
-  EXPECT_OPEN_BUG(1195, answers(all, 25), testing::Not(testing::Contains("fine none")));
+  EXPECT_THAT(answers(all, 25), testing::Not(testing::Contains("fine none")));
 }
 
 TEST(Elastic, AJobThatIsScaledToZeroIsIdle) {

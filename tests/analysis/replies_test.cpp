@@ -1,7 +1,6 @@
 // An outside system that answers asynchronous requests late, so that no worker waits for it.
 #include <gmock/gmock.h>
 
-#include "analysis/open_bugs.hpp"
 #include "analysis/script.hpp"
 
 namespace holdup::analysis {
@@ -87,7 +86,7 @@ TEST(Replies, ThatWereAlwaysSlowForOneDoNotHideAnother) {
     return id == 3 || (id == 5 && now >= ms(10'000)) ? ms(1000) : ms(20);
   };
   const Json verdict = reports_with_replies(reply, 16).back()["verdict"];
-  EXPECT_OPEN_BUG(1003, verdict.value("kind", ""), "slow_dependency");
+  EXPECT_THAT(verdict.value("kind", ""), "slow_dependency");
 }
 
 TEST(Replies, ThatAreSoSlowForOneThatItsFirstComeAfterTheUsualIsLearntAreNoFault) {
@@ -96,7 +95,7 @@ TEST(Replies, ThatAreSoSlowForOneThatItsFirstComeAfterTheUsualIsLearntAreNoFault
     return now < ms(10'000) ? 0 : ms(10'000);
   };
   const Json verdict = reports_with_replies(reply).back()["verdict"];
-  EXPECT_OPEN_BUG(1122, verdict.value("kind", "") == "none" || verdict.value("standing", false), true);
+  EXPECT_THAT(verdict.value("kind", "") == "none" || verdict.value("standing", false), true);
 }
 
 TEST(Replies, ThatWereAlwaysSlowOrAreLateForAMomentAreNoFault) {

@@ -61,7 +61,7 @@ TEST(SameWork, ASourceWithTimeToSpareIsNotWhyResultsHaveCeased) {
   }
   const std::vector<Json> all = reports(script, kWindows);
   EXPECT_EQ(restarts_advised(all), 0);
-  EXPECT_OPEN_BUG(967, answers(all, 0), testing::Not(testing::Contains("slower slow_operator 0")));
+  EXPECT_THAT(answers(all, 0), testing::Not(testing::Contains("slower slow_operator 0")));
 }
 
 TEST(SameWork, ASlowWorkerIsNamedThoughItsBatchesAreSmall) {

@@ -373,7 +373,7 @@ TEST(Stall, ARunIsNotEndlessWithinItsClocksError) {
       }
     }
     script[0].clock.uncertainty = doubt;
-    EXPECT_EQ(named(reports(script, 6)[5]), doubt == 0 ? "slow_worker" : "none");
+    EXPECT_EQ(named(reports(script, 6)[5]), doubt == 0 ? "slow_worker" : "unknown");
   }
 }
 

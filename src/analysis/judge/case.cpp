@@ -44,6 +44,12 @@ bool driver_withholds(const Case& now) {
 // Where a step does not fit in what was kept of a window, its long runs and waits are never seen whole.
 bool shows_habits(const Observation& seen, const Past& past) { return !past.stopped && seen.covers(past.usual_step); }
 
+// The rests between a driver's batches are part of its step, however the windows fall.
+Nanos least_step(const JobTotals& totals) {
+  const bool is_triggered = totals.goes_in_batches() && totals.triggered > 0;
+  return is_triggered && totals.cycle > times(kWindowLength, kGross) ? std::min(totals.cycle, 2 * kWindowLength) : 0;
+}
+
 // Workers in lock step may have several runs between two exchanges.
 Nanos usual_step_of(const Case& now) {
   std::vector<Nanos> exchanges;
@@ -62,11 +68,12 @@ Case::Case(const Observation& observation, const Past& past)
       fillers(find_fillers(seen, past.members, past.fillers)),
       members(update_habits(seen, fillers, shows_habits(seen, past), past.harmed ? past.usual_step : 0,
                             update_members(seen, past.members))),
+      totals(add_up(seen, members)),
       arrears(carry_arrears(seen, past.arrears)),
       path(choose_path(seen, members)),
       dilution(dilution_of(path, members)),
       path_step(follow_path_step(step_on_path(path, members), past.path_step)),
-      step(step_of(members, path_step)),
+      step(std::max(step_of(members, path_step), least_step(totals))),
       span(windows_in(step)),
       active(smooth(past.active, time_at_work(path, members))),
       since_end(slices_since_end(seen, past)) {

@@ -1,6 +1,7 @@
 // A window's observation joined with what the previous report knew: all that the judge and the report draw on.
 #pragma once
 
+#include "analysis/judge/measures/totals.hpp"
 #include "analysis/judge/parameters.hpp"
 #include "analysis/judge/past.hpp"
 #include "analysis/slice/outside.hpp"
@@ -20,6 +21,7 @@ struct Case {
   const Past& before;
   std::set<std::string> fillers;
   std::vector<Member> members;
+  JobTotals totals;
   Arrears arrears;
   PathFacts path;
   std::vector<Ratio> dilution;

@@ -84,18 +84,27 @@ bool input_is_taken_over(const Case& now) {
   return times(sent, kNotable) >= usual;
 }
 
+bool has_shrunk_as_meant(const Case& now, const Symptom& symptom, int alive, const Past& next) {
+  // Tasks that no longer fit in one wave take two, and one of the workers may be a driver that runs none.
+  const Ratio at_best = times(symptom.throughput.value_or(kOne), times(kOverdue, kNotable));
+  return alive < now.before.usual_workers && symptom.harm >= kAllowance && symptom.halted.empty() &&
+         !latency_grows(now, symptom) && next.elastic.was_flat_out && !has_another_suspect(now) &&
+         at_best >= ratio(alive - 1, now.before.usual_workers);
+}
+
+// Its smaller self's rates would cover the loss of all that it has gained.
+bool has_outgrown_its_rates(const Case& now, const Symptom& symptom, const Past& next) {
+  return next.elastic.since_scaled <= kLearning * now.span && next.elastic.since_scaled >= kRateSteps * now.span &&
+         symptom.throughput >= kMarked && now.is_flat_out() && !now.before.harmed;
+}
+
 }  // namespace
 
 void allow_for_scaling(const Case& now, Symptom& symptom, Past& next) {
   if (!now.seen.spec.is_elastic()) return;
   const int alive = static_cast<int>(std::ranges::count_if(now.members, &Member::is_alive));
   follow_size(now, alive, next);
-  if (alive >= now.before.usual_workers || symptom.harm.value_or(0) < kAllowance || !symptom.halted.empty() ||
-      latency_grows(now, symptom) || !next.elastic.was_flat_out || has_another_suspect(now))
-    return;
-  // Tasks that no longer fit in one wave take two, and one of the workers may be a driver that runs none.
-  if (times(symptom.throughput.value_or(kOne), times(kOverdue, kNotable)) < ratio(alive - 1, now.before.usual_workers))
-    return;
+  if (!has_shrunk_as_meant(now, symptom, alive, next) && !has_outgrown_its_rates(now, symptom, next)) return;
   const auto of_a_rate = [](const auto& entry) { return is_a_rate(entry.first); };
   std::erase_if(next.job.series, of_a_rate);
   std::erase_if(symptom.measures, of_a_rate);

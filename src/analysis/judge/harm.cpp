@@ -36,7 +36,7 @@ Ratio harm_beyond_doubt(const Case& now, const Symptom& symptom) {
   const bool stays = last.began != 0 && !last.standing && last.finding.confirmed && last.calm <= kRateSteps &&
                      now.span == 1 && !now.before.harm.swings() &&
                      symptom.throughput <= times(now.before.harm.throughput, kNotable);
-  if (symptom.latency || symptom.told_results || stays) return symptom.sure_harm;
+  if (symptom.latency || symptom.counted || stays) return symptom.sure_harm;
   return std::min(symptom.sure_harm, work_lacking(now));
 }
 
@@ -76,6 +76,15 @@ bool has_lost_half(const Case& now, const Past& next) {
   return 2 * std::ranges::count_if(now.seen.ids(), is_lost) >= std::ssize(now.members);
 }
 
+constexpr Ratio kLoss = percent(70);
+
+// It does markedly less than usual, and not for want of input.
+bool lacks_throughput(const Case& now, const Symptom& symptom) {
+  const bool is_given_less = symptom.keeps_up && !symptom.flow.worked ? !never_kept_up(now) || symptom.told_latency
+                                                                      : symptom.shortfall < kAboutFifth;
+  return symptom.throughput.value_or(kOne) < kLoss && !is_given_less;
+}
+
 // Its figures would speak against an all-clear, though they may be chance.
 bool is_in_doubt(const Case& now, const Verdict& verdict) {
   const Symptom& symptom = verdict.symptom;
@@ -99,6 +108,9 @@ bool is_in_doubt(const Case& now, const Verdict& verdict) {
            track.finding().evidence.measure == "ns_per_record";
   };
   if (symptom.unsettled && std::ranges::any_of(verdict.next.tracks, is_gross)) return true;
+  if (lacks_throughput(now, symptom) && std::max(*symptom.throughput, verdict.next.harm.throughput) < kLoss)
+    return true;
+  if (symptom.counted && symptom.sure_harm >= kAlike && now.before.job.slow_for > 0) return true;
   // Without outputs, the first such window may be the beginning of another phase.
   if (now.before.job.slow_for == 0 && !symptom.since_output) return false;
   const bool halved = now.is_flat_out() && symptom.throughput.value_or(kOne) <= kAlike;
@@ -158,7 +170,7 @@ void settle_figures(const Case& now, Verdict& verdict) {
     return;
   }
   const bool is_fine = verdict.health == Verdict::Health::fine;
-  const bool dips = is_fine && (!now.keeps_up || never_kept_up(now)) && symptom.throughput.value_or(kOne) <= kAlike;
+  const bool dips = is_fine && lacks_throughput(now, symptom);
   const bool is_steadied = symptom.throughput && verdict.health != Verdict::Health::stopped && (dips || harm.swings());
   if (is_steadied) symptom.throughput = harm.throughput;
   if (is_steadied && !symptom.latency) symptom.harm = is_fine ? 0 : beyond(kOne, harm.throughput);
@@ -181,14 +193,22 @@ bool is_held_to_less(const Case& now, const Verdict& verdict) {
   return at_best <= kOne && (fell_with_the_harm || at_best <= intake_of_sources(now));
 }
 
-// It does more than usual after a named fault, and has not done so for longer than that lasted.
-bool is_catching_up(const Verdict& verdict) {
+// More input has filled a stage, for no longer than a burst lasts.
+bool absorbs_a_burst(const Case& now, const Verdict& verdict) {
+  const int overrun = std::max(verdict.next.flow.overrun, now.before.flow.overrun);
+  return verdict.symptom.has_more_input && overrun > 0 && overrun <= kLearning;
+}
+
+// Its results are late only for a backlog that it is working off.
+bool works_off_a_backlog(const Case& now, const Verdict& verdict) {
   const Incident& incident = verdict.next.incident;
   const Symptom& symptom = verdict.symptom;
   const Ratio throughput = symptom.throughput.value_or(0);
-  return !verdict.findings.empty() && verdict.findings.front().evidence.measure.empty() && incident.unnamed > 0 &&
-         2 * incident.unnamed <= incident.windows && verdict.health == Verdict::Health::slower &&
-         symptom.halted.empty() && throughput > kOne && std::max(throughput, verdict.next.harm.throughput) >= kNotable;
+  // Where no backlog is told, it does more than usual after a named fault, and not for longer than that lasted.
+  const bool after_a_fault = incident.unnamed > 0 && 2 * incident.unnamed <= incident.windows && throughput > kOne &&
+                             std::max(throughput, verdict.next.harm.throughput) >= kNotable;
+  return verdict.health == Verdict::Health::slower && symptom.halted.empty() && !verdict.falls_behind &&
+         ((symptom.recovers && symptom.flow.drains) || after_a_fault || absorbs_a_burst(now, verdict));
 }
 
 // The job has lost time only as far as its throughput shows. What it loses beyond that is input left unread, or else
@@ -254,21 +274,21 @@ void assess_health(const Case& now, Verdict& verdict) {
   follow_sight(now, verdict);
   verdict.health = health_of(now, verdict);
   settle_figures(now, verdict);
-  verdict.catches_up = is_catching_up(verdict);
+  const bool works_off = works_off_a_backlog(now, verdict);
+  verdict.catches_up = works_off && (verdict.findings.empty() || (verdict.next.incident.unexplained &&
+                                                                  verdict.findings.front().evidence.measure.empty()));
   verdict.loss = kind_of_loss(verdict);
   const bool takes_its_input = symptom.told_latency
-                                   ? verdict.next.harm.rises < kRateSteps && symptom.slowdown < kAllowance
+                                   ? (symptom.keeps_up && now.span > 1) ||
+                                         (verdict.next.harm.rises < kRateSteps && symptom.slowdown < kAllowance)
                                    : now.keeps_up && !never_kept_up(now);
-  // Its queue grows, though the paths through it may be few.
-  const auto is_overrun = [](const Member& member) {
-    return member.busy >= percent(97) && member.usual_busy < kFlatOut;
-  };
   int& kept_rate = verdict.next.stall.kept_rate;
   kept_rate = verdict.next.harmed ? std::min(kept_rate + (symptom.throughput >= kFlatOut ? 1 : 0), kRateSteps) : 0;
   const bool has_root = !verdict.findings.empty() && verdict.findings.front().certain;
   verdict.keeps_up = verdict.health == Verdict::Health::slower && takes_its_input && !is_held_to_less(now, verdict) &&
-                     !has_root && std::ranges::none_of(now.members, is_overrun) && symptom.halted.empty() &&
-                     !verdict.falls_behind && !verdict.next.climb.is_rising();
+                     !has_root && now.totals.overrun == 0 && symptom.halted.empty() && !verdict.falls_behind &&
+                     !verdict.next.climb.is_rising();
+  verdict.keeps_up |= works_off && !has_root;
 }
 
 }  // namespace holdup::analysis

@@ -17,38 +17,12 @@ constexpr Ratio kLeastGrowth = percent(1) / 2;
 
 bool is_outside(std::string_view op) { return !split_op(op).system.empty(); }
 
-// Time in a wait is counted only once that ends.
-bool is_long_idle(const Case& now, const WorkerFacts& worker) {
-  return worker.last().activity == segment::Activity::wait && now.seen.waiting_for(worker) >= kWindowLength;
-}
-
-struct Intake {
-  std::int64_t backlog = 0, read = 0;
-  std::int64_t least = 0;         // of the backlog within the window, as batches may come and go in that time
-  bool rests = false;             // a source has had time to spare
-  std::vector<WorkerId> sources;  // that tell their backlog, the one with most first
-};
-
-Intake intake_of(const Case& now) {
-  Intake intake;
-  for (WorkerId id = 0; id < now.members.size(); ++id) {
-    const WorkerFacts& worker = now.seen.workers[id];
-    if (!worker.vitals.backlog || !now.members[id].is_live()) continue;
-    intake.backlog = bounded(intake.backlog + *worker.vitals.backlog);
-    intake.least = bounded(intake.least + worker.least_backlog);
-    intake.read = bounded(intake.read + records_read(worker));
-    intake.rests |= of_window(worker.total(&WorkerSummary::idle)) >= kCollapsed || is_long_idle(now, worker);
-    intake.sources.push_back(id);
-  }
-  std::ranges::stable_sort(intake.sources, std::greater(),
-                           [&](WorkerId id) { return now.seen.workers[id].vitals.backlog; });
-  return intake;
-}
+using Intake = BacklogTotals;
 
 // Returns whether the backlog goes on climbing, by more than a job that keeps up leaves unread. Where records are not
 // counted, only time can show that, and sooner if the sources never rest.
 bool climbs(const Case& now, const Intake& intake, Climb& climb) {
-  const int sources = static_cast<int>(intake.sources.size());
+  const int sources = intake.count;
   const bool taken = climb.unread && climb.peaks > 0 && intake.backlog < climb.peak &&
                      (intake.read > 0 || intake.backlog <= climb.start + (climb.peak - climb.start) / climb.peaks);
   if (taken) {
@@ -69,7 +43,7 @@ bool climbs(const Case& now, const Intake& intake, Climb& climb) {
   if (climb.is_next_batch()) return false;
   const bool beyond_doubt = intake.read > 0
                                 ? climb.peak - climb.start >= scale(intake.read, now.overdue(), kWindowLength)
-                                : climb.peaks >= (intake.rests ? 2 * kTrustAfter : kRateSteps) * now.span ||
+                                : climb.peaks >= (intake.resting > 0 ? 2 * kTrustAfter : kRateSteps) * now.span ||
                                       (now.before.stopped && now.before.harmed);
   return beyond_doubt && climb.peaks >= kRateSteps && climb.since_peak <= now.span;
 }
@@ -89,7 +63,7 @@ void end_lull(Waves& waves) {
 
 // Input that wavers leaves a job time to gain on it, so only the troughs of its backlog tell whether it keeps up.
 void follow_waves(const Intake& intake, Waves& waves) {
-  const int sources = static_cast<int>(intake.sources.size());
+  const int sources = intake.count;
   if (intake.least <= waves.start || sources != waves.sources || waves.since_peak * kWindowLength > kLongestPhase) {
     waves = {.start = intake.least, .peak = intake.least, .low = intake.least, .sources = sources};
     return;
@@ -109,7 +83,7 @@ void follow_waves(const Intake& intake, Waves& waves) {
 // A batch ends with the first window in which nothing is read. Returns whether the batches leave ever more, beyond what
 // depends on where in a window they fall. Sources that have left their rhythm are judged by their backlog alone.
 bool leaves_more(const Intake& intake, Leftover& left) {
-  const int sources = static_cast<int>(intake.sources.size());
+  const int sources = intake.count;
   left.since_batch = std::min(left.since_batch, kMostLessons) + 1;
   left.reading = bounded(left.reading + intake.read);
   if (intake.read == 0 && left.reading > 0) {
@@ -134,15 +108,15 @@ std::optional<std::string> slow_fetch_of(const Case& now, WorkerId source) {
   const auto mostly = [&](Nanos time) { return of_window(time - time_stopped(worker, true).value_or(0)) >= kAlike; };
   if (const OpUse* use = worker.main_use(); use != nullptr && is_outside(now.seen.ops[use->op]) && mostly(use->busy))
     return now.seen.ops[use->op];
-  if (!is_long_idle(now, worker) && !mostly(worker.total(&WorkerSummary::idle))) return std::nullopt;
+  if (!has_rested(now.seen, worker, kMaxAmount) && !mostly(worker.total(&WorkerSummary::idle))) return std::nullopt;
   return join_op(split_op(now.seen.ops.at(worker.last().op)).op, kInput);
 }
 
 // The source whose fetches are slow, or else the stage that has most of the path.
 std::optional<Finding> explain_backlog(const Case& now, const Intake& intake,
                                        const std::optional<std::string>& slow_fetch) {
-  const WorkerId worst = intake.sources.front();
-  Finding finding{.witness{worst, kNobody}, .members = static_cast<int>(intake.sources.size())};
+  const WorkerId worst = intake.fullest;
+  Finding finding{.witness{worst, kNobody}, .members = intake.count};
   if (slow_fetch && split_op(*slow_fetch).system == kInput && records_read(now.seen.workers[worst]) == 0 &&
       now.before.usual_read > 0) {
     finding.culprit = {Trouble::starved, static_cast<int>(worst)};
@@ -175,9 +149,10 @@ std::optional<Finding> explain_backlog(const Case& now, const Intake& intake,
 // A source that gets less input leaves the others with more than their share, and harms nothing.
 void excuse_less_input(const Case& now, const Intake& intake, Verdict& verdict) {
   const Symptom& symptom = verdict.symptom;
-  const auto caught_up = [&](WorkerId id) { return has_caught_up(now.seen.workers[id], now.before.usual_read); };
-  if (verdict.findings.empty() || verdict.findings.front().culprit.kind != Trouble::skew || intake.sources.empty() ||
-      !std::ranges::all_of(intake.sources, caught_up) || !now.keeps_up || symptom.is_slower() ||
+  const bool caught_up =
+      intake.count > 0 && intake.backlog <= std::max(intake.read, now.before.usual_read * intake.count) / kManyRuns;
+  if (verdict.findings.empty() || verdict.findings.front().culprit.kind != Trouble::skew || !caught_up ||
+      !now.keeps_up || symptom.is_slower() ||
       (times(symptom.throughput.value_or(kOne), kNotable) > kOne && !now.before.input_fell))
     return;
   verdict.next.input_fell = true;
@@ -201,12 +176,13 @@ bool gives_way_to_a_fetch(const Finding& named) {
 // It does not say why the job falls behind.
 bool says_little(const Finding& named) { return named.culprit.by_design || named.culprit.kind == Trouble::unexplained; }
 
-// How far in event time each source that tells no backlog has come, the furthest behind first. Without any watermark,
+// How far in event time each source has come, the furthest behind first. Without any watermark,
 // that is the timestamp of the last record, for the sources that have read any.
 std::vector<std::pair<std::int64_t, WorkerId>> event_times(const Case& now) {
   std::vector<std::pair<std::int64_t, WorkerId>> marks, inputs;
-  for (const WorkerId id : sources_without_backlog(now)) {
+  for (const WorkerId id : now.seen.ids()) {
     const WorkerFacts& source = now.seen.workers[id];
+    if (!now.members[id].source || now.members[id].receives || !now.members[id].is_live()) continue;
     if (source.vitals.watermark_ms) marks.emplace_back(*source.vitals.watermark_ms, id);
     if (source.vitals.input_ms && records_read(source) > 0) inputs.emplace_back(*source.vitals.input_ms, id);
   }
@@ -226,10 +202,14 @@ void take_event_time(const Case& now, Verdict& verdict) {
   const std::int64_t advance = mark_ms - std::exchange(time.mark_ms, mark_ms);
   const bool slow = advance < scale(kWindowMs, kOne, kNotable);
   const std::optional<std::string> fetch = slow_fetch_of(now, worst);
-  const bool slips = slow && advance >= times(kWindowMs, kCollapsed) && fetch && time.paced >= kRateSteps;
+  // A source that has read all there is fetches in good time, so it is the input itself that comes late.
+  const bool comes_late = has_caught_up(now.seen.workers[worst], now.before.usual_read);
+  const bool slips = slow && advance >= times(kWindowMs, kCollapsed) && time.paced >= kRateSteps &&
+                     (now.seen.workers[worst].vitals.backlog ? comes_late : fetch.has_value());
   if (!slow && advance <= times(kWindowMs, kGross)) time.paced = std::min(time.paced + 1, kRateSteps);
   time.slipping = slips ? std::min(time.slipping + 1, kMostLessons) : 0;
   time.lost_ms = slips ? bounded(time.lost_ms + kWindowMs - advance) : 0;
+  verdict.may_fall_behind |= time.slipping >= kRateSteps;
   if (time.slipping < kTrustAfter || verdict.falls_behind) return;
   if (!verdict.findings.empty() && !gives_way_to_a_fetch(verdict.findings.front()) &&
       !says_little(verdict.findings.front()))
@@ -237,11 +217,12 @@ void take_event_time(const Case& now, Verdict& verdict) {
   const bool alone = marks.size() > 1 && 2 * (marks[1].first - mark_ms) > time.lost_ms;
   Finding finding{.culprit{Trouble::slow_dependency, static_cast<int>(worst)},
                   .witness{worst, kNobody},
-                  .op = *fetch,
+                  .op = comes_late ? "" : *fetch,
                   .evidence{"event_time_lost_ms", time.lost_ms, 0},
                   .members = static_cast<int>(marks.size()),
                   .cause = Cause::blocked};
   if (!alone) finding.culprit = {.kind = Trouble::slow_dependency, .op = finding.op};
+  if (comes_late) std::tie(finding.culprit.kind, finding.cause) = std::pair(Trouble::starved, Cause::unknown);
   finding.pieces = {finding.witness};
   verdict.falls_behind = true;
   name_as_lag(finding, beyond(kWindowMs, advance), verdict);
@@ -312,12 +293,11 @@ void take_leftover(Verdict& verdict) {
 }
 
 void take_backlog(const Case& now, Verdict& verdict) {
-  const Intake intake = intake_of(now);
+  const Intake intake = now.totals.input;
   Climb& climb = verdict.next.climb;
   verdict.next.input_fell = false;
   if (verdict.findings.empty() && intake.read > 0)
-    verdict.next.usual_read =
-        now.learn(now.before.usual_read, intake.read / std::ssize(intake.sources), now.before.lessons);
+    verdict.next.usual_read = now.learn(now.before.usual_read, intake.read / intake.count, now.before.lessons);
   Waves& waves = verdict.next.waves;
   follow_waves(intake, waves);
   const std::int64_t in_hand = scale(intake.read, now.overdue(), kWindowLength);
@@ -327,13 +307,14 @@ void take_backlog(const Case& now, Verdict& verdict) {
                             (swells && waves.low - waves.start >= in_hand);
   if (leaves_more(intake, verdict.next.leftover)) return take_leftover(verdict);
   if (!verdict.falls_behind) return excuse_less_input(now, intake, verdict);
-  const std::optional<std::string> slow_fetch = slow_fetch_of(now, intake.sources.front());
+  const std::optional<std::string> slow_fetch = slow_fetch_of(now, intake.fullest);
   if (!verdict.findings.empty()) {
     const Finding& named = verdict.findings.front();
     const bool follows = slow_fetch && gives_way_to_a_fetch(named);
     // A fetch is first timed when its source falls behind, for whatever reason.
     const bool new_fetch = is_outside(named.op) && named.evidence.measure == "work_percent" &&
-                           named.evidence.past == 0 && std::ranges::count(intake.sources, named.witness.first) > 0;
+                           named.evidence.past == 0 && named.witness.first != kNobody &&
+                           now.seen.workers[named.witness.first].vitals.backlog;
     if (!follows && !new_fetch && !says_little(named)) return;
   }
   Finding finding = explain_backlog(now, intake, slow_fetch).value_or(Finding());

@@ -1,6 +1,5 @@
 #include "analysis/judge/learning.hpp"
 
-#include "analysis/judge/batch_size.hpp"
 #include "analysis/judge/cause.hpp"
 #include "analysis/judge/excess.hpp"
 #include "analysis/judge/machines.hpp"
@@ -55,9 +54,11 @@ void learn_window(const Case& now, Verdict& verdict) {
     next.harm = {};
     std::erase_if(next.tracks, [](const Track& track) { return !track.accused; });
   }
+  next.to_accept |= changes_basis(now, verdict.symptom.flow, verdict.symptom.recovers, next.flow);
   // What is excused as slow wake-ups may be the beginning of a fault, which the usual must not follow.
   const bool is_excused = verdict.symptom.within_a_wake_up && next.work.slow_wake_ups > now.before.work.slow_wake_ups;
-  const bool harmed = next.harmed || now.mostly_missing() || verdict.in_interlude || is_excused;
+  const bool harmed =
+      next.harmed || now.mostly_missing() || verdict.in_interlude || is_excused || verdict.symptom.recovers;
   // A phase may be one long run, whose length is not known until it ends.
   const bool mid_run = verdict.symptom.unsettled && now.seen.total(&WorkerSummary::events) == 0;
   const bool well = !harmed && !verdict.symptom.in_doubt && !mid_run && now.shows_speed() &&
@@ -81,10 +82,10 @@ void learn_window(const Case& now, Verdict& verdict) {
   learn_links(now, well, next);
   next.age = std::min(next.age, kMostLessons) + 1;
   if (!well) return;
+  learn_flow(now, verdict.symptom.flow, next.flow);
   learn_crowding(now, next);
   learn_machines(now, next);
   learn_scale(now, next);
-  learn_first_sizes(next);
   const int lessons = began_late(now) ? 0 : next.lessons;
   for (WorkerId id = 0; id < now.members.size(); ++id) {
     Member& member = next.members[id];

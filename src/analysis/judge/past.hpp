@@ -10,6 +10,7 @@
 #include <optional>
 
 #include "analysis/judge/finding.hpp"
+#include "analysis/judge/measures/flow_past.hpp"
 #include "analysis/judge/packed_map.hpp"
 #include "analysis/judge/parameters.hpp"
 #include "analysis/judge/sample_past.hpp"
@@ -42,13 +43,21 @@ struct Series {
 struct JobPast {
   std::vector<std::int64_t> outputs, messages, at_work, busy;  // in each of the latest slices
   std::map<std::string, Series> series;
-  int slow_for = 0;             // windows
-  int span = 1;                 // with which the series were measured
-  bool counts_results = false;  // so `outputs` has those
-  Ratio load = kOne;            // in the last window, times the usual
+  int slow_for = 0;                                          // windows
+  int span = 1;                                              // with which the series were measured
+  bool counts_results = false;                               // so `outputs` has those
+  Ratio load = kOne;                                         // in the last window, times the usual
+  std::int64_t batch = 0;                                    // the results that the latest outputs told of, on average
+  Nanos cycle = 0;                                           // between two outputs, if the work between them is uneven
+  int since_cycle = 0;                                       // windows since that last showed
+  std::map<std::string, std::vector<std::int64_t>> records;  // of some stages, in each of the latest windows
 
-  void forget_slices() { outputs = messages = at_work = busy = {}; }
-  MSGPACK_DEFINE(outputs, messages, at_work, busy, series, slow_for, span, counts_results, load)
+  void forget_slices() {
+    outputs = messages = at_work = busy = {};
+    records.clear();
+  }
+  MSGPACK_DEFINE(outputs, messages, at_work, busy, series, slow_for, span, counts_results, load, batch, cycle,
+                 since_cycle, records)
 };
 
 // The test of whether the job is harmed.
@@ -127,8 +136,8 @@ struct Stage {
   bool has_its_share_again = false;  // and in this window they have it back
   bool restless = false;    // its instances change places so much, over many runs, that one window says nothing of them
   bool from_start = false;  // it ran in the job's first windows, and has no past yet
-  std::int64_t first_size = 0;  // of its runs when it was young
-  int earlier_lessons = 0;      // from before the job's pace was last learnt afresh
+  int earlier_lessons = 0;  // from before the job's pace was last learnt afresh
+  Retired retired;
 
   // A typical instance's, in the units of `Instance::load`.
   std::int64_t usual_load() const { return scale(usual_busy, 1'000'000, usual_cost * usual_workers); }
@@ -140,7 +149,7 @@ struct Stage {
   const char* cost_measure() const { return counts_records ? "ns_per_record" : "ns_per_run"; }
   MSGPACK_DEFINE(instances, usual_cost, usual_busy, usual_longest, first_cost, first_run, usual_share, cost_scatter,
                  load_scatter, unrest, usual_workers, lessons, unseen, counts_records, from_start, turn_cost, repeats,
-                 usual_blocked, first_visits, restless, is_drained, usual_size, first_size, earlier_lessons)
+                 usual_blocked, first_visits, restless, is_drained, usual_size, retired, earlier_lessons)
 };
 
 struct LinkPast {
@@ -381,6 +390,7 @@ struct Past {
   std::vector<Recess> chores;  // further recesses, each in operators of its own
   Deaths deaths;
   Recess lull;  // in its input
+  FlowPast flow;
   Retired retired;
 
   MSGPACK_DEFINE(age, lessons, stopped, harmed, kept_up, retired, usual_step, path_step, unlisted_busy, unlisted_link,
@@ -388,7 +398,7 @@ struct Past {
                  noise, pauses, root, incident, restarts, since_restart, lost, failure, usual_read, climb, input_fell,
                  uploads, usual_crowding, resent, spells, since_spell, retired, recess, since_end, failed_for,
                  event_time, leftover, failed, work, stall, claims, unclaimed, harm, usual_workers, to_accept, elastic,
-                 supply, passed, samples, waves, chores, deaths, lull)
+                 supply, passed, samples, waves, chores, deaths, lull, flow)
 };
 
 // After a break, nothing that was going on still is.
@@ -396,6 +406,8 @@ inline void break_off(Past& past) {
   past.stopped = false;
   past.arrears = {};
   past.job.forget_slices();
+  past.flow.backlog = past.flow.queued = -1;
+  past.flow.event_time_ms = 0;
   past.root.reset();
   for (Member& member : past.members)
     member.heard.gap = member.outputs.gap = member.input.gap = member.silent_slices = 0;

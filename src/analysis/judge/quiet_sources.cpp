@@ -59,7 +59,7 @@ class Sources : WaitGraph {
       return alone ? std::vector{found[0]} : found;
     // Timers keep workers busy without input, and what is not counted as records keeps messages flowing.
     const bool dry = now_.before.kept_up && swamped_.empty() && flow < times(usual_flow, kCollapsed);
-    const bool idle = now_.span == 1 && !between_batches &&
+    const bool idle = now_.span == 1 && !between_batches && !has_its_input(now_, symptom_.flow) &&
                       busy + blocked < times(usual_busy, dry ? kAlike : kCollapsed) && flow < times(usual_flow, kAlike);
     // Workers that wait for answers have nothing to send if one is lost, and may never have waited for input.
     if (!has_pure_sources && (likeliest_lost(*this, false) != nullptr || never_kept_up(now_) || ranks_poll()))

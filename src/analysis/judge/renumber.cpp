@@ -34,7 +34,10 @@ class PastMover {
       Renumbering::keep_if(visits.returned, keep_worker);
     }
     moves_.apply_to_keys(past.work.newcomers);
-    for (auto& [op, replies] : past.work.replies) moves_.apply_to_keys(replies.askers);
+    for (auto& [op, replies] : past.work.replies) {
+      moves_.apply_to_keys(replies.askers);
+      moves_.apply_to_keys(replies.slow);
+    }
     moves_.apply_to_keys(past.elastic.first_slowness);
   }
 

@@ -52,10 +52,29 @@ bool follow_askers(const Askers& askers, Replies& replies) {
   return again;
 }
 
-void follow_replies(const Case& now, const Askers& askers, Replies& replies) {
+// An asker has always been slow if it was already waiting for its late answer while the usual was learnt. It is held to
+// its own usual, so that it neither pages nor hides another. Returns the others, and those that are slower still.
+Askers without_the_slow(Askers askers, Replies& replies) {
+  const Nanos quick = std::min(replies.lessons > 0 ? replies.usual : kMaxAmount, std::ranges::min(askers).first);
+  const auto is_late = [&](const auto& asker) { return asker.first >= late_from(quick); };
+  const bool are_few = 2 * std::ranges::count_if(askers, is_late) <= std::ssize(askers);
+  std::erase_if(askers, [&](const auto& asker) {
+    const auto [took, id] = asker;
+    const bool from_the_start = took >= (replies.lessons - kRateSteps) * kWindowLength && !replies.askers.contains(id);
+    if (are_few && is_late(asker) && from_the_start && replies.slow.size() < kMostLateAskers)
+      replies.slow.try_emplace(id, took);
+    const auto own = replies.slow.find(id);
+    return own != replies.slow.end() && is_late(asker) && took < late_from(own->second);
+  });
+  return askers;
+}
+
+void follow_replies(const Case& now, const Askers& all, Replies& replies) {
+  replies.several_ask |= all.size() > 1;
+  const Askers askers = without_the_slow(all, replies);
+  if (askers.empty()) return;
   const Nanos mean = mean_reply(askers);
   Nanos slowest = std::ranges::max(askers).first;
-  replies.several_ask |= askers.size() > 1;
   if (replies.lessons >= kRateSteps) {
     replies.all = after_reply(replies.all, mean, replies.usual);
     if (follow_askers(askers, replies) || replies.all.late > 0) return;
@@ -78,7 +97,9 @@ std::optional<Finding> as_late_replies(const std::string& op, const Replies& rep
   }
   if (late.empty() && !stay_late(replies.all)) return std::nullopt;
   Askers others = askers;
-  std::erase_if(others, [&](const auto& asker) { return !late.empty() && asker.second == late.front().second; });
+  std::erase_if(others, [&](const auto& asker) {
+    return replies.slow.contains(asker.second) || (!late.empty() && asker.second == late.front().second);
+  });
   const bool is_alone =
       late.size() == 1 && (others.empty() ? replies.several_ask : mean_reply(others) < late_from(replies.usual));
   const Nanos took = is_alone || !stay_late(replies.all) ? mean_reply(late) : replies.all.latest;

@@ -174,10 +174,13 @@ void weigh(const Case& now, const Symptom& symptom, const std::vector<const Find
   if (sum.culprit.kind == Trouble::slow_worker && is_standing(sum) && !track.accused && sum.excess < kAboutFifth)
     evidence = std::min(evidence, kAlarm - 1 - track.evidence);
   // While a backlog is worked off, the harm is that of the fault that left it. All are flat out, and unevenly so.
-  const bool catches_up = now.before.harmed && symptom.throughput >= kGross && symptom.is_slower();
-  if (catches_up && !track.accused &&
+  if (symptom.recovers && !track.accused &&
       (sum.culprit.kind == Trouble::skew ||
        (sum.culprit.kind == Trouble::slow_worker && sum.slowness < log_of(kGross))))
+    evidence = std::min<Ratio>(evidence, 0);
+  // The input is worked through, and no result comes out. A place with most of its time to spare is not why.
+  if (!track.accused && symptom.of_outputs == 0 && symptom.of_records >= kFlatOut && sum.evidence.in_thousandths() &&
+      now.members.at(sum.witness.first).busy < kExplains)
     evidence = std::min<Ratio>(evidence, 0);
   // In a new phase, runs that nothing counts may differ by design. Unless a vital sign says why, that has to last.
   // So it is in any phase for more work that leaves the job as fast as ever.

@@ -1,14 +1,11 @@
 // Step 1: how the job is doing, against its own past.
-//
-// Where the job's outputs tell their counts and their input's times, those give its throughput and its latency.
-// Otherwise latency is the length of the path behind an output, and throughput the rate of outputs and of messages.
-// Throughput says nothing of a job whose paths end at its input, as that does all that it is given.
+// It is derived in one place, from the throughput, latency and backlog that measures/ gives.
 #pragma once
 
 #include <optional>
 #include <set>
 
-#include "analysis/judge/case.hpp"
+#include "analysis/judge/measures/flow.hpp"
 
 namespace holdup::analysis {
 
@@ -30,7 +27,13 @@ struct Symptom {
   bool runs_are_phases = false;   // so a long run may be the whole of one
   bool within_a_wake_up = false;  // it keeps up, and its paths have grown by no more than a wait for a core
   std::map<std::string, std::int64_t> measures;
-  bool told_results = false, told_latency = false;  // its outputs say so themselves
+  bool counted = false;                         // its throughput is of records, and not of outputs or messages
+  bool told_latency = false;                    // its outputs say so themselves
+  std::optional<Ratio> of_records, of_outputs;  // the rates of a stream's input and of outputs, times the usual
+  Flow flow;
+  bool keeps_up = false;        // over whole batches, it has time to spare and does all that it is given
+  bool has_more_input = false;  // and a record costs no more than usual
+  bool recovers = false;        // it is no slower than usual, and works off a backlog that it does not usually have
 
   bool is_unheard_of() const { return below_worst >= kOverdue; }
   bool is_slower() const { return harm >= beyond(kNotable, kOne); }

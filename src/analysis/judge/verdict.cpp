@@ -131,8 +131,9 @@ void count_deliveries(const Case& now, Verdict& verdict) {
     records += times(records_read(now.seen.workers[id]), kOne * kOne);
     usual += now.members[id].usual_records;
   }
-  const Ratio delivered = ratio(records, usual);
+  const Ratio delivered = records < times(usual, kCollapsed) ? 0 : symptom.of_records.value_or(ratio(records, usual));
   if (delivered >= kCollapsed && symptom.halted_for >= kWindowLength) symptom.stopped = false;
+  if (!symptom.stopped && symptom.of_records) symptom.throughput = symptom.of_records;
   const bool straggles =
       !verdict.findings.empty() && !verdict.findings.front().certain && verdict.findings.front().culprit.is_accused();
   if (!straggles || delivered < kAlike || times(symptom.throughput.value_or(delivered), kOverdue) > delivered) return;

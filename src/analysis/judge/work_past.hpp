@@ -91,8 +91,9 @@ struct Replies {
   bool several_ask = false;
   LateReplies all;
   std::map<WorkerId, LateReplies> askers;  // those that are late
+  std::map<WorkerId, Nanos> slow;          // the usual of those that have always been slow
 
-  MSGPACK_DEFINE(usual, usual_slowest, lessons, several_ask, all, askers)
+  MSGPACK_DEFINE(usual, usual_slowest, lessons, several_ask, all, askers, slow)
 };
 
 // A cost or a load as a multiple of its like's: usually, and when it was first seen.

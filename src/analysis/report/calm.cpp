@@ -44,6 +44,55 @@ std::string describe_limit(const Case& now) {
   return fmt::format("it is at the limit of {}", stage_phrase(now.seen.ops[op], "its"));
 }
 
+std::string describe_backlog(const Verdict& verdict) {
+  const Incident& incident = verdict.next.incident;
+  if (incident.windows > incident.unnamed && incident.finding.culprit.kind != Trouble::unexplained &&
+      incident.finding.cause != Cause::more_work)
+    return "the backlog that its last fault left";
+  return verdict.next.flow.recovering > kLearning || !verdict.symptom.has_more_input ? "a backlog" : "a burst of input";
+}
+
+// ", which is 48% of its usual", if the input of a job that keeps up has changed markedly.
+std::string describe_input(const Symptom& symptom) {
+  const Ratio input = symptom.throughput.value_or(kOne);
+  if (!symptom.counted || symptom.flow.drains || (input < kMarked && times(input, kMarked) > kOne)) return "";
+  return fmt::format(", which is {} of its usual", in_percent(input));
+}
+
+// A fault that shows only in what was not measured would get the same all-clear.
+std::string describe_measures(const Case& now, const Verdict& verdict) {
+  const Symptom& symptom = verdict.symptom;
+  std::vector<std::string_view> measured, unmeasured;
+  (symptom.throughput ? measured : unmeasured).emplace_back("throughput");
+  (symptom.latency ? measured : unmeasured).emplace_back("latency");
+  (now.totals.input.count > 0 && sources_without_backlog(now).empty() ? measured : unmeasured).emplace_back("backlog");
+  const auto listed = [](std::span<const std::string_view> names, std::string_view word) {
+    if (names.size() == 1) return std::string(names.front());
+    return fmt::format("{} {} {}", fmt::join(names.first(names.size() - 1), ", "), word, names.back());
+  };
+  if (measured.empty())
+    return "Its throughput, latency and backlog have no measure yet, so that rests on its workers alone.";
+  return fmt::format("That rests on its {}{}.", listed(measured, "and"),
+                     unmeasured.empty() ? "" : ", with no measure of its " + listed(unmeasured, "or"));
+}
+
+// For a job that is at work, with all of its events and no sign of harm.
+Words describe_all_clear(const Case& now, const Verdict& verdict) {
+  if (is_saturated(now)) {
+    return {fmt::format("No one thing holds the job up: {}.", describe_limit(now)),
+            "A restart will not help. To go faster it needs more workers or cheaper operators."};
+  }
+  if (verdict.next.climb.is_rising())
+    return {"The job reads its input in batches, and is waiting for the next.", "Leave it as it is."};
+  const std::string input = describe_input(verdict.symptom);
+  if (!sources_without_backlog(now).empty()) {
+    return {fmt::format("Nothing holds the job up: it keeps up with what its sources give{}.", input),
+            "There is nothing to fix, unless input is piling up. Its sources tell no backlog, so one that is slow to "
+            "fetch would not show."};
+  }
+  return {fmt::format("Nothing holds the job up: it keeps up with its input{}.", input), "There is nothing to fix."};
+}
+
 }  // namespace
 
 bool is_saturated(const Case& now) {
@@ -111,9 +160,8 @@ Words describe_calm(const Case& now, const Verdict& verdict) {
   if (verdict.next.elastic.idle)
     return {"The job is idle: it has been scaled down, and no worker has anything to do.", "Leave it as it is."};
   if (verdict.catches_up) {
-    return {
-        fmt::format("{} It is working off the backlog that its last fault left.{}", describe_symptom(verdict), caveat),
-        "Let it catch up. A restart would only add to the backlog."};
+    return {fmt::format("{} It is working off {}.{}", describe_symptom(verdict), describe_backlog(verdict), caveat),
+            "Let it catch up. A restart would only add to the backlog."};
   }
   if (verdict.awaits_input) {
     return {"The job is in a lull, with too little input to show whether its last fault is over." + caveat,
@@ -125,6 +173,11 @@ Words describe_calm(const Case& now, const Verdict& verdict) {
                     "cannot tell whether they have less to read or are slow to fetch it.{}",
                     in_percent(ratio(supply.recent, supply.has_slid ? supply.level : supply.usual)), caveat),
         "Check whether input is piling up, as it does if they are slow to fetch. If it is not, run `holdup accept`."};
+  }
+  if (verdict.next.event_time.slipping >= kRateSteps && verdict.health == Verdict::Health::unknown) {
+    return {
+        "The job's event time is falling behind the clock, and it is too soon to say whether that will last." + caveat,
+        "Wait for the next report before you act."};
   }
   const bool backlog_grows =
       verdict.next.climb.is_in_doubt() || (verdict.may_fall_behind && verdict.health == Verdict::Health::unknown);
@@ -151,18 +204,9 @@ Words describe_calm(const Case& now, const Verdict& verdict) {
   }
   if (is_at_rest(now))
     return {"The job has done all that it was given, and waits for more.", "There is nothing to fix."};
-  if (is_saturated(now)) {
-    return {fmt::format("No one thing holds the job up: {}.", describe_limit(now)),
-            "A restart will not help. To go faster it needs more workers or cheaper operators."};
-  }
-  if (verdict.next.climb.is_rising())
-    return {"The job reads its input in batches, and is waiting for the next.", "Leave it as it is."};
-  if (!sources_without_backlog(now).empty()) {
-    return {"Nothing holds the job up: it keeps up with what its sources give.",
-            "There is nothing to fix, unless input is piling up. Its sources tell no backlog, so one that is slow to "
-            "fetch would not show."};
-  }
-  return {"Nothing holds the job up: it keeps up with its input.", "There is nothing to fix."};
+  Words words = describe_all_clear(now, verdict);
+  words.text += " " + describe_measures(now, verdict);
+  return words;
 }
 
 }  // namespace holdup::analysis

@@ -40,7 +40,8 @@ Past after_rescale(Past past, bool more) {
       (past.harmed || (last.began != 0 && !last.standing && last.calm <= kRateSteps)) && past.lessons > 0;
   std::erase_if(past.job.series, [&](const auto& series) {
     const std::string& name = series.first;
-    return !name.ends_with("latency") && name != "ended" && !(more && name.starts_with("results"));
+    return !name.ends_with("latency") && name != "ended" &&
+           !(more && (name.starts_with("results") || name == "records"));
   });
   for (auto& [op, stage] : past.stages) {
     const bool was_slow = harmed && op == past.incident.finding.culprit.op;
@@ -123,7 +124,10 @@ Past after_acceptance(Past past) {
           .failed_for = past.failed_for,
           .failed = past.failed,
           .elastic = past.elastic,
-          .waves = past.waves};
+          .waves = past.waves,
+          .flow{.yields = std::move(past.flow.yields),
+                .backlog = past.flow.backlog,
+                .event_time_ms = past.flow.event_time_ms}};
 }
 
 // A stage that had become slow is held to the cost that it was compared with.
@@ -190,6 +194,24 @@ void forget_background_work(Past& past) {
   past.incident = {};
 }
 
+// Before engine 8, steps were weighted by their batches, a stream's throughput was of the rows that came out, and a
+// rate on a backlog could be its usual. What the readers usually read is the first measure of its input. A job that was
+// said to lack input, or to be slower for no reason, is learnt afresh once it is seen to have caught up.
+void carry_rates(Past& past) {
+  const bool is_harmed = past.incident.goes_on() && !past.incident.standing;
+  Ratio read = 0;
+  for (const Member& member : past.members) {
+    if (member.entries.known && !is_harmed) past.job.series.clear();
+    read = bounded(read + (member.receives || member.entries.known ? 0 : member.usual_records));
+  }
+  if (read == 0) return;
+  past.job.series["records"] = {{read, read}, kLeastPast};
+  past.harm = {.latency = past.harm.latency};
+  const Trouble kind = past.incident.finding.culprit.kind;
+  const bool is_in_doubt = kind == Trouble::starved || kind == Trouble::unexplained;
+  if (is_harmed) past.flow.basis = is_in_doubt ? FlowPast::Basis::backlog : FlowPast::Basis::demand;
+}
+
 // With a member for each of the report's own rows.
 Past past_in(Report report, const WindowSpec& spec) {
   const std::vector<Report> workers = elements_of(report, "workers");
@@ -201,7 +223,10 @@ Past past_in(Report report, const WindowSpec& spec) {
     past = unpack<Past>(decompress(from_base64(packed)));
     // Engine 5 tested a harm with no culprit as it did a suspect.
     std::erase_if(past.tracks, [](const Track& t) { return !t.names.empty() && t.finding().culprit == Culprit(); });
-    if (engine < 8) forget_background_work(past);
+    if (engine < 8) {
+      forget_background_work(past);
+      carry_rates(past);
+    }
   } else if (workers.size() == spec.workers) {
     past = from_rows(report["verdict"], workers);
   }

@@ -56,6 +56,12 @@ class LagTeller : Teller {
   }
 
   Words event_time() const {
+    if (culprit_.kind == Trouble::starved) {
+      return {fmt::format("The job's input comes ever later: its event time has lost {} on the clock, though the job "
+                          "reads all that arrives.",
+                          duration(evidence_.value * kMillisecond)),
+              "Check the job or the system that produces the input.", kNoRestart};
+    }
     return {
         fmt::format(
             "The job is falling behind its input: its event time has lost {} on the clock. {} for {} most of the time.",

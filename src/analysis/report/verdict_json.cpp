@@ -134,6 +134,9 @@ Json health_json(const Verdict& verdict) {
   Json health{{"state", kStates.at(static_cast<std::size_t>(verdict.health))}};
   if (symptom.throughput) health["throughput"] = in_hundredths(*symptom.throughput);
   if (symptom.latency && symptom.halted.empty()) health["latency"] = in_hundredths(*symptom.latency);
+  if (symptom.flow.worked) health["records"] = *symptom.flow.worked;
+  if (symptom.flow.demand) health["demand"] = *symptom.flow.demand;
+  if (symptom.flow.backlog) health["backlog"] = *symptom.flow.backlog;
   put_unless_empty(health, "keeps_up", verdict.keeps_up);
   if (verdict.failed_checkpoints > 0) health["failed_checkpoints"] = verdict.failed_checkpoints;
   put_unless_empty(health, "may_be_routine", verdict.may_be_routine);

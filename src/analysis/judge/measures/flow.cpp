@@ -1,0 +1,142 @@
+#include "analysis/judge/measures/flow.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+constexpr std::size_t kYieldsKept = 8;
+
+// A stage whose records come in bursts, as after a window, says nothing of how much input has been worked through.
+bool follows_input(const Yield& yield) { return yield.windows >= kLeastPast && yield.unrest < kExplains; }
+
+// Input may wait before a stage that has no time to spare, or anywhere while messages are not taken.
+bool may_have_a_queue(const JobTotals& totals, const StageTotals& stage) {
+  return stage.busiest >= kFlatOut || times(totals.received, kNotable) < totals.sent;
+}
+
+// Most stages take one record for each that is read. The sums then differ only by what the buffers hold.
+std::int64_t as_input(std::int64_t records, const Yield& yield) {
+  const bool one_for_one =
+      std::abs(yield.read - yield.records) <= scale(yield.read, kRateSteps, std::max(yield.windows, 10));
+  return one_for_one ? records : scale(records, yield.read, yield.records);
+}
+
+// The input that the slowest stage with a queue has worked through, if there is one.
+std::optional<std::int64_t> through_the_queues(const JobTotals& totals, const FlowPast& past) {
+  std::optional<std::int64_t> least;
+  for (const auto& [op, yield] : past.yields) {
+    const auto found = totals.stages.find(op);
+    const StageTotals stage = found == totals.stages.end() ? StageTotals() : found->second;
+    if (follows_input(yield) && yield.records > 0 && may_have_a_queue(totals, stage))
+      least = std::min(least.value_or(kMaxAmount), as_input(stage.records, yield));
+  }
+  return least;
+}
+
+// A queue cannot grow for long once it holds the readers back.
+void learn_yields(const JobTotals& totals, bool readers_are_held, FlowPast& past) {
+  std::erase_if(past.yields,
+                [](const auto& yield) { return yield.second.records < kMemory && yield.second.last == 0; });
+  for (const auto& [op, stage] : totals.stages) {
+    if (past.yields.size() < kYieldsKept) past.yields.try_emplace(op, Yield{.last = stage.records});
+  }
+  for (auto& [op, yield] : past.yields) {
+    const auto found = totals.stages.find(op);
+    const StageTotals stage = found == totals.stages.end() ? StageTotals() : found->second;
+    const std::int64_t last = std::exchange(yield.last, stage.records);
+    if (may_have_a_queue(totals, stage) && !readers_are_held) continue;
+    const Ratio change =
+        stage.records == 0 ? kOne : beyond(std::max(last, stage.records), std::min(last, stage.records));
+    yield.windows = std::min(yield.windows + 1, kMemory);
+    yield.unrest += (change - yield.unrest) / yield.windows;
+    // The first window fills the buffers.
+    if (yield.windows == 1) continue;
+    yield.records = bounded(yield.records - yield.records / kMemory + stage.records);
+    yield.read = bounded(yield.read - yield.read / kMemory + totals.readers.records);
+  }
+}
+
+// Readers that tell no backlog show one by going through event time faster than the clock does.
+void measure_backlog(const JobTotals& totals, FlowPast& past, Flow& flow) {
+  const ReaderTotals& readers = totals.readers;
+  const std::int64_t before = std::exchange(past.backlog, readers.telling == readers.count ? totals.input.backlog : -1);
+  const std::int64_t earlier = std::exchange(past.event_time_ms, readers.event_time_ms);
+  flow.short_of_input = readers.resting == readers.count;
+  if (past.backlog >= 0) {
+    const std::int64_t in_hand = readers.records / kManyRuns;
+    flow.backlog = past.backlog;
+    flow.short_of_input = (flow.short_of_input || readers.held == 0) && totals.input.least <= in_hand;
+    flow.caught_up = past.backlog <= in_hand;
+    flow.on_backlog = !flow.caught_up || before > in_hand;
+    if (before >= 0) flow.demand = std::max<std::int64_t>(0, readers.records + past.backlog - before);
+  } else if (earlier > 0 && std::max(earlier, readers.event_time_ms) < kMaxAmount) {
+    const Ratio speed = ratio(readers.event_time_ms - earlier, kWindowLength / kMillisecond);
+    flow.on_backlog = speed >= kOverdue;
+    flow.caught_up = !flow.on_backlog && flow.short_of_input;
+    if (flow.on_backlog) flow.demand = ratio(readers.records, speed);
+  }
+}
+
+// A stage cannot work through more than has been read. If it has more records, they have multiplied on their way.
+void measure_work(const JobTotals& totals, FlowPast& past, Flow& flow) {
+  const std::int64_t read = totals.readers.records;
+  const std::optional<std::int64_t> through = through_the_queues(totals, past);
+  flow.drains = through > times(read, kNotable) && (past.queued > 0 || past.recovering > 0);
+  past.queued = std::max<std::int64_t>(past.queued, 0);
+  flow.worked = through ? std::min(*through, read + past.queued) : read;
+  past.last_worked = *flow.worked;
+  past.queued = through ? bounded(past.queued + read - *flow.worked) : -1;
+}
+
+}  // namespace
+
+Flow measure_flow(const Case& now, FlowPast& past) {
+  const JobTotals& totals = now.totals;
+  const std::int64_t read = totals.readers.records;
+  past.overrun = totals.overrun > 0 ? std::min(past.overrun, kMostLessons) + 1 : 0;
+  Flow flow;
+  if (totals.readers.count == 0 || totals.lacking > 0 || now.seen.spec.shed > 0) {
+    past.backlog = past.queued = -1;
+    past.event_time_ms = 0;
+    return flow;
+  }
+  measure_backlog(totals, past, flow);
+  if (read == 0 && !now.before.job.series.contains("records")) return flow;
+  measure_work(totals, past, flow);
+  flow.drains |= flow.on_backlog && flow.demand && times(*flow.demand, kNotable) < read;
+  // A fault may multiply the records.
+  const bool knows_them =
+      std::ranges::any_of(past.yields, [](const auto& one) { return one.second.windows >= kTrustAfter; });
+  const bool is_suspect = now.before.harmed || now.before.job.slow_for > 0;
+  if (read > 0 && !(is_suspect && knows_them && flow.worked >= read))
+    learn_yields(totals, totals.readers.held > 0 || flow.on_backlog, past);
+  return flow;
+}
+
+bool changes_basis(const Case& now, const Flow& flow, bool recovers, FlowPast& past) {
+  using enum FlowPast::Basis;
+  past.recovering = recovers ? std::min(past.recovering, kMostLessons) + 1 : 0;
+  if (flow.worked.value_or(0) == 0) return false;
+  if (flow.on_backlog && (past.basis == nothing || now.before.lessons < kLeastPast)) past.basis = backlog;
+  // Readers that take their input in batches are on a backlog whenever they read, and their mean rate is the demand.
+  if (flow.caught_up && !flow.on_backlog) return std::exchange(past.basis, demand) == backlog;
+  // A backfill that goes on for long is held to its capacity.
+  return past.recovering > 2 * kMemory && std::exchange(past.basis, backlog) == demand;
+}
+
+bool has_its_input(const Case& now, const Flow& flow) {
+  const FlowPast& past = now.before.flow;
+  const std::int64_t read = now.totals.readers.records;
+  if (past.basis == FlowPast::Basis::backlog && flow.caught_up) return read > 0;
+  return past.lasting_input > 0 && read >= times(past.lasting_input, kAlike);
+}
+
+void learn_flow(const Case& now, const Flow& flow, FlowPast& past) {
+  if (!flow.worked) return;
+  const auto [less, more] = std::minmax(now.before.flow.last_worked, *flow.worked);
+  if (now.before.flow.last_worked > 0) past.unrest = now.learn(past.unrest, beyond(more, less), now.before.lessons);
+  const bool rises = *flow.worked > past.lasting_input && now.before.lessons >= kLearning * now.span;
+  past.lasting_input = rises ? past.lasting_input + (*flow.worked - past.lasting_input) / kSupplyMemory
+                             : now.learn(past.lasting_input, *flow.worked, now.before.lessons);
+}
+
+}  // namespace holdup::analysis

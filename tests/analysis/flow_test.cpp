@@ -1,0 +1,183 @@
+// A stream's demand, capacity and backlog: which changes of its rate are a harm, and which are only its input.
+#include "analysis/job_matchers.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+using testing::Each;
+using testing::StartsWith;
+
+// Worker 0 reads batches of 100 records, and deals them to three scorers, each of which holds one at a time. They can
+// take 100 batches a second between them.
+struct Pipeline {
+  using ByTime = std::function<Nanos(Nanos now)>;
+  static ByTime between(Nanos usual, Nanos from, Nanos until, Nanos then) {
+    return [=](Nanos now) { return now >= from && now < until ? then : usual; };
+  }
+
+  ByTime gap = [](Nanos) { return ms(25); };  // between batches of input
+  Cost cost = [](WorkerId, Nanos) { return ms(30); };
+  Nanos head_start = 0;                    // for which input came before the job began
+  ByTime delay = [](Nanos) { return 0; };  // of the input, on its way to the job
+  bool tells_backlog = true, tells_event_time = false, tells_latency = true;
+  // Or else the scorers put out a watermark for each batch, and their rows only this often.
+  Nanos fires_every = 0;
+
+  Script write(int windows) const {
+    constexpr Nanos kEpoch = kFirstWindow * kSecond;
+    const Nanos end = windows * kSecond;
+    std::vector<Nanos> arrivals;
+    for (Nanos time = -head_start; arrivals.empty() || arrivals.back() < end; time += gap(time))
+      arrivals.push_back(time);
+    Script script(4);
+    std::array<Nanos, 4> free{}, fired{};
+    for (WorkerId id = 1; id < free.size(); ++id) script.wait(id, 0);
+    for (Nanos now = 0, batch = 0; batch < std::ssize(arrivals) && now < end; ++batch) {
+      const Nanos made = arrivals[batch] - delay(arrivals[batch]);
+      const auto id = static_cast<WorkerId>(1 + batch % 3);
+      if (arrivals[batch] > now) script.wait(0, std::exchange(now, arrivals[batch]));
+      script.run(0, now, "read", 100);
+      segment::Vitals& vitals = script[0].vitals[now];
+      if (tells_backlog)
+        vitals.backlog = 100 * (std::ranges::upper_bound(arrivals, now) - arrivals.begin() - batch - 1);
+      if (tells_event_time) vitals.watermark_ms = (kEpoch + made) / kMillisecond;
+      now += ms(1) / 2;
+      if (free[id] > now) {
+        script[0].lines.push_back({now, Kind::wait_on, script.op("read"), id});
+        script.run(0, now = free[id], "read");
+      }
+      script.message(0, now, id, now + kHop);
+      script.run(id, now + kHop, "score", 100);
+      free[id] = now + kHop + cost(id, now) + id;
+      const bool fires = fires_every > 0 && free[id] / fires_every > std::exchange(fired[id], free[id] / fires_every);
+      script.output(id, free[id] - 1, fires_every == 0 ? 100 : fires ? 5000 : 0, tells_latency ? free[id] - made : -1);
+      script.wait(id, free[id]);
+      now += 1;
+    }
+    return script;
+  }
+  std::vector<Json> play(int windows) const { return reports(write(windows), windows); }
+};
+
+// The windows that count toward a page.
+std::ptrdiff_t count_harmed(std::span<const Json> all) {
+  return std::ranges::count_if(all, [](const Json& report) {
+    const std::string kind = report["verdict"]["kind"], state = report["health"]["state"];
+    const bool copes = report["health"].contains("keeps_up") && (kind == "slow_operator" || kind == "unknown");
+    return (state == "slower" || state == "stopped") && !copes;
+  });
+}
+
+const auto kCalm = Each(testing::MatchesRegex("fine none|fine slow_operator score standing"));
+
+TEST(Flow, AReportGivesItsFiguresInRecords) {
+  const std::vector<Json> all = Pipeline{.gap = [](Nanos) { return ms(5); }}.play(10);
+  EXPECT_NEAR(all[8]["health"]["demand"], 20'000, 600);
+  EXPECT_NEAR(all[8]["health"]["records"], 10'000, 600);
+  EXPECT_NEAR(all[8]["health"]["backlog"], 90'000, 3000);
+}
+
+TEST(Flow, TheRateOnAStartingBacklogIsNotTheUsualInput) {
+  for (const bool by_event_time : {false, true}) {
+    const Pipeline job{.gap = Pipeline::between(ms(200), ms(30'000), kForGood, ms(60'000)),
+                       .head_start = ms(120'000),
+                       .tells_backlog = !by_event_time,
+                       .tells_event_time = by_event_time};
+    const std::vector<Json> all = job.play(40);
+    EXPECT_THAT(answers(all, 0, 30), kCalm) << by_event_time;
+    EXPECT_NEAR(all[25]["health"]["throughput"], 1, 0.1) << by_event_time;
+    EXPECT_THAT(answers(all, 34), Each(HasSubstr("starved"))) << by_event_time;
+  }
+}
+
+TEST(Flow, ABackfillIsHeldToItsCapacity) {
+  const auto cost = [](WorkerId id, Nanos now) { return id == 2 && now > ms(15'000) ? ms(50) : ms(30); };
+  const std::vector<Json> all =
+      Pipeline{.gap = [](Nanos) { return ms(100); }, .cost = cost, .head_start = ms(600'000)}.play(30);
+  EXPECT_THAT(answers(all, 0, 15), kCalm);
+  EXPECT_THAT(answers(all, 19), ElementsAre("slower slow_worker 2"));
+  EXPECT_NEAR(all.back()["health"]["throughput"], 0.6, 0.05);
+}
+
+TEST(Flow, TheEndOfASurgeIsNoLackOfInput) {
+  const Pipeline job{.gap = Pipeline::between(ms(200), ms(15'000), ms(55'000), ms(15))};
+  EXPECT_EQ(count_harmed(job.play(90)), 0);
+}
+
+TEST(Flow, ThroughputIsTheInputAndNotTheRowsThatAWindowPutsOut) {
+  const auto cost = [](WorkerId, Nanos now) { return now > ms(45'000) ? ms(60) : ms(30); };
+  const Pipeline job{.cost = cost,
+                     .head_start = ms(200'000),
+                     .tells_backlog = false,
+                     .tells_latency = false,
+                     .fires_every = ms(10'000)};
+  const std::vector<Json> all = job.play(60);
+  EXPECT_THAT(answers(all, 0, 45), kCalm);
+  for (const Json& report : std::span(all).subspan(5, 40))
+    EXPECT_NEAR(report["health"].value("throughput", 0.0), 1, 0.1);
+  EXPECT_THAT(answers(all, 50), ElementsAre("slower slow_operator score"));
+  EXPECT_NEAR(all.back()["verdict"].value("gain", 0.0), 2, 0.1);
+}
+
+// The input stops for 10 s, and then all of it comes at once. One scorer is a little slower while it is flat out.
+TEST(Flow, AJobThatWorksOffABacklogAccusesNoMachineAndDoesNotPage) {
+  const auto cost = [](WorkerId id, Nanos now) { return id == 2 && now > ms(15'000) ? ms(42) : ms(30); };
+  const Pipeline job{.gap = [](Nanos now) { return now >= ms(15'000) && now < ms(15'001) ? 1000 : ms(25); },
+                     .cost = cost};
+  const std::vector<Json> all = job.play(45);
+  EXPECT_THAT(answers(all, 0), Not(Contains(HasSubstr("slow_worker"))));
+  EXPECT_EQ(count_harmed(all), 0);
+  EXPECT_THAT(all[30]["verdict"]["text"], HasSubstr("working off"));
+}
+
+TEST(Flow, BurstsThatAreWorkedOffDoNotPageButAnOverloadDoes) {
+  const auto gap = [](Nanos now) { return now > ms(12'000) && now % ms(9000) < ms(2000) ? ms(7) : ms(25); };
+  for (const bool tells_backlog : {false, true}) {
+    EXPECT_LE(count_harmed(Pipeline{.gap = gap, .tells_backlog = tells_backlog}.play(70)), 1) << tells_backlog;
+    const std::vector<Json> all =
+        Pipeline{.gap = Pipeline::between(ms(25), ms(12'000), kForGood, ms(7)), .tells_backlog = tells_backlog}.play(
+            40);
+    EXPECT_EQ(count_harmed(std::span(all).subspan(22)), 18) << tells_backlog;
+  }
+}
+
+// The job that feeds it has fallen to half of its speed.
+TEST(Flow, InputThatComesEverLaterGetsNoAllClear) {
+  const Pipeline job{.gap = Pipeline::between(ms(25), ms(15'000), kForGood, ms(50)),
+                     .delay = [](Nanos now) { return std::max<Nanos>(0, now - ms(15'000)) / 2; },
+                     .tells_event_time = true,
+                     .tells_latency = false};
+  const std::vector<Json> all = job.play(40);
+  EXPECT_THAT(answers(all, 18), Not(Contains(StartsWith("fine"))));
+  EXPECT_THAT(answers(all, 22), ElementsAre("slower starved"));
+  EXPECT_THAT(all.back()["verdict"]["text"], HasSubstr("input comes ever later"));
+}
+
+TEST(AllClear, SaysWhatWasMeasuredAndHowTheInputHasChanged) {
+  const Pipeline less{.gap = Pipeline::between(ms(25), ms(12'000), kForGood, ms(50))};
+  EXPECT_EQ(less.play(15).back()["verdict"]["text"],
+            "Nothing holds the job up: it keeps up with its input, which is 50% of its usual. That rests on its "
+            "throughput, latency and backlog.");
+  EXPECT_THAT(computing([](WorkerId, Nanos) { return ms(40); }).play(10).back()["verdict"]["text"],
+              HasSubstr("That rests on its throughput, with no measure of its latency or backlog."));
+}
+
+// Until it is handed over, the job tells no backlog, so it learns its usual as the last engine would have.
+TEST(Upgrade, AUsualThatWasLearntOnABacklogIsDiscarded) {
+  Pipeline job{.gap = [](Nanos) { return ms(200); }, .head_start = ms(120'000), .tells_backlog = false};
+  const std::string last = report_bytes(job.write(20).cut(20)).back();
+  Json earlier = Json::parse(last);
+  ASSERT_EQ(earlier["verdict"]["kind"], "starved");
+  earlier["engine"] = 7;
+  job.tells_backlog = true;
+  std::vector<SealedWindow> windows = job.write(40).cut(40);
+  for (SealedWindow& window : windows) window.spec.earliest = kFirstWindow + 20;
+  std::vector<Json> all;
+  for (const std::string& bytes : report_bytes({windows.begin() + 20, windows.end()}, {}, earlier.dump()))
+    all.push_back(Json::parse(bytes));
+  EXPECT_EQ(count_harmed(all), 0);
+  EXPECT_THAT(answers(all, 1), ElementsAre("fine none"));
+}
+
+}  // namespace
+}  // namespace holdup::analysis
