@@ -126,7 +126,8 @@ void name_the_limit(const Case& now, Verdict& verdict) {
   if (weight(limit) < 2 * kOne / 3 || now.fillers.contains(limit.op) || now.is_input(limit.witness.first, limit.op))
     return;
   // A stage with time to spare may delay results, but does not make them fewer.
-  const bool has_fewer_results = times(verdict.symptom.throughput.value_or(kOne), kGross) <= kOne;
+  const bool has_fewer_results =
+      times(verdict.symptom.throughput.value_or(kOne), kGross) <= kOne || verdict.symptom.of_outputs == 0;
   if (has_fewer_results && times(weight(limit), of_window(now.active)) < kAlike) return;
   if (const std::optional<Finding> narrow = as_narrow(now, limit.op, next)) {
     limit = *narrow;

@@ -60,11 +60,12 @@ void measure_backlog(const JobTotals& totals, FlowPast& past, Flow& flow) {
   const ReaderTotals& readers = totals.readers;
   const std::int64_t before = std::exchange(past.backlog, readers.telling == readers.count ? totals.input.backlog : -1);
   const std::int64_t earlier = std::exchange(past.event_time_ms, readers.event_time_ms);
-  flow.short_of_input = readers.resting == readers.count;
+  const bool all_rest = readers.resting == readers.count;
+  flow.short_of_input = all_rest && totals.busiest < kFlatOut;
   if (past.backlog >= 0) {
     const std::int64_t in_hand = readers.records / kManyRuns;
     flow.backlog = past.backlog;
-    flow.short_of_input = (flow.short_of_input || readers.held == 0) && totals.input.least <= in_hand;
+    flow.short_of_input = (all_rest || readers.held == 0) && totals.input.least <= in_hand;
     flow.caught_up = past.backlog <= in_hand;
     flow.on_backlog = !flow.caught_up || before > in_hand;
     if (before >= 0) flow.demand = std::max<std::int64_t>(0, readers.records + past.backlog - before);
@@ -77,11 +78,14 @@ void measure_backlog(const JobTotals& totals, FlowPast& past, Flow& flow) {
 }
 
 // A stage cannot work through more than has been read. If it has more records, they have multiplied on their way.
-void measure_work(const JobTotals& totals, FlowPast& past, Flow& flow) {
+void measure_work(const Case& now, FlowPast& past, Flow& flow) {
+  const JobTotals& totals = now.totals;
   const std::int64_t read = totals.readers.records;
   const std::optional<std::int64_t> through = through_the_queues(totals, past);
   flow.drains = through > times(read, kNotable) && (past.queued > 0 || past.recovering > 0);
-  past.queued = std::max<std::int64_t>(past.queued, 0);
+  // Readers that are already held back have filled the buffers unseen, and read in fits and starts.
+  const bool were_filled = totals.readers.held > 0 && now.before.age >= kTrustAfter;
+  if (past.queued < 0) past.queued = were_filled ? kLeastPast * through.value_or(0) : 0;
   flow.worked = through ? std::min(*through, read + past.queued) : read;
   past.last_worked = *flow.worked;
   past.queued = through ? bounded(past.queued + read - *flow.worked) : -1;
@@ -101,7 +105,7 @@ Flow measure_flow(const Case& now, FlowPast& past) {
   }
   measure_backlog(totals, past, flow);
   if (read == 0 && !now.before.job.series.contains("records")) return flow;
-  measure_work(totals, past, flow);
+  measure_work(now, past, flow);
   flow.drains |= flow.on_backlog && flow.demand && times(*flow.demand, kNotable) < read;
   // A fault may multiply the records.
   const bool knows_them =

@@ -17,7 +17,8 @@ Nanos told_latency(const Case& now) {
   return stands || (now.before.harmed && now.totals.overrun > 0) ? now.before.harm.latency : 0;
 }
 
-// Latency is compared only in a job that has kept up. In any other it says where the queues are.
+// Latency is compared only in a job that has kept up, or that tells it for each batch. In any other it says where the
+// queues are.
 std::optional<Shift> latency_against_past(const Case& now, bool may_be_told, Symptom& symptom) {
   const PathFacts& path = now.seen.lanes[0];
   std::optional<Shift> change;
@@ -28,7 +29,7 @@ std::optional<Shift> latency_against_past(const Case& now, bool may_be_told, Sym
     change = against_past(now, symptom, "latency", std::max(length, kMillisecond));
     if (ended.usual != kOne) change.reset();
   }
-  const Nanos told = may_be_told && (!never_kept_up(now) || now.totals.goes_in_batches()) ? told_latency(now) : 0;
+  const Nanos told = may_be_told && (!never_kept_up(now) || symptom.measures.contains("batch")) ? told_latency(now) : 0;
   const std::optional<Shift> as_told = told > 0 ? against_past(now, symptom, "told latency", told) : std::nullopt;
   symptom.told_latency = as_told.has_value();
   return as_told ? as_told : change;

@@ -72,14 +72,9 @@ Nanos horizon_of(const Case& now, JobPast& past) {
     past.since_cycle = is_uneven ? 0 : std::min(past.since_cycle, kMemory) + 1;
     const bool has_one = cycle >= (past.cycle > 0 ? kWindowLength : kLeastCycle) &&
                          (is_uneven || (past.since_cycle <= kMemory && past.cycle > 0));
-    // Rates that were of parts of the cycle are no usual for the whole.
-    const auto was_of_parts = [&](const auto& series) {
-      const std::vector<std::int64_t>& values = series.second.values;
-      return !series.first.ends_with("latency") &&
-             (!now.totals.is_regular || times(quantile(values, 0), kOverdue) < quantile(values, kOne));
-    };
-    if (has_one && past.cycle == 0 && kRateSteps * cycle > 2 * steps && !now.carries_a_fault() &&
-        std::ranges::any_of(past.series, was_of_parts))
+    // A young job's rates were of parts of the cycle, and are no usual for the whole.
+    const bool is_young = now.before.lessons * kWindowLength <= kRateSteps * cycle && !now.carries_a_fault();
+    if (has_one && past.cycle == 0 && kRateSteps * cycle > 2 * steps && is_young)
       std::erase_if(past.series, [](const auto& series) { return !series.first.ends_with("latency"); });
     past.cycle = has_one ? std::max(cycle + kSliceLength / 2, now.step) : 0;
   }
