@@ -79,7 +79,7 @@ class Torchrun:
         return wait_for(lambda: self._ranks().get(rank), f"rank {rank} to start", 120)
 
     def _ranks(self) -> dict[int, int]:
-        found = {}
+        found: dict[int, int] = {}
         for child in descendants(self.process.pid):
             with contextlib.suppress(OSError):
                 for variable in Path(f"/proc/{child}/environ").read_bytes().split(b"\0"):

@@ -27,9 +27,13 @@ Each has a paragraph of its own, so that changes to two of them merge. When you 
 
 **1302.** An elastic job with no coordinator forgets a cut-off process after 60 s, and then gives `complete` all-clears. [Fixed](../one-rule-for-complete.md), with `Roster.AnElasticProcessThatIsCutOffIsListedUntilItIsHeard`.
 
-**1303.** Ctrl-C, SIGHUP, a container's stop, and a clean exit during a restart of the peers page as crashes. Open.
+**1303.** Ctrl-C, SIGHUP, a container's stop, and a clean exit during a restart of the peers paged as crashes. [Fixed](../how-a-process-ends.md), with 465, 1193 and the `sigwait` forms of 1064 and 1242, by `test_run.py`, `test_engine_endings.py` and `Outage.AHelloThatComesAfterItsSourcesStopRevivesNothing`. A failure after a job's close is known only under `holdup run`.
 
-**1304.** After an upgrade or a change of token, healthy jobs are reported as crashed, and page. Open.
+**1191.** The search of stacks for `exit` could crash a job, or ignore `holdup_end`. Fixed by deleting it, with `Program.AnEndCountsWhateverTheStackHolds`.
+
+**1350.** A Flink job of independent pipelines that loses a TaskManager for good has the health `unknown`, and only warns. 0.5.0 does the same. Open.
+
+**1304.** After an upgrade or a change of token, healthy jobs are reported as crashed, and page. [Fixed](../how-a-process-ends.md), with `test_a_job_that_the_cluster_refuses_does_not_page_and_why_says_so`. After a change of token the job is still unwatched until it restarts.
 
 **1305.** Two unrelated programs with the same default name displace each other, and a straggler goes unnamed. Open.
 
@@ -100,11 +104,11 @@ These are open, the worst of each kind first.
 
 | bug | what is left |
 |---|---|
-| 343, 344, 348, 960, 963, 1002, 1003, 1064, 1121, 1195, 1197, 1242 | False all-clears or clean ends: small or gradual losses, an elastic job's lost sinks, 344's cut in SQL and its stop under high availability, mpi4py's `sys.exit` and `finally`, two forms of Flink's requests, one of `sigwait`, and Dask keys that name a tenant. |
+| 343, 344, 348, 960, 963, 1002, 1003, 1064, 1121, 1195, 1197, 1242 | False all-clears or clean ends: small or gradual losses, an elastic job's lost sinks, 344's cut in SQL and its stop under high availability, mpi4py's `sys.exit` and `finally`, two forms of Flink's requests, and Dask keys that name a tenant. |
 | 331, 332, 334 to 337, 339 to 342, 345, 346, 519, 812, 964, 965, 967, 977, 1027, 1040, 1122, 1185, 1196 | Wrong or late answers, and pages for healthy jobs. Two of 96 traces miss the bar. No fix of 1122, 1185 or 1196 has been tried. |
 | 1193 | A process is listed without need if its hello comes after its stop. |
-| 1191, 1244 | On a coroutine's stack, data can be taken for a call of `exit`. Very short Dask tasks with keys of their own are slowed, which has no expected failure. |
-| 465, 1120 | A SIGTERM from `pthread_kill`, or from `raise` in code that is not linked with the library, reads as a crash, which it did not in 2a8abeb7. The way that a stop is told rests on behaviour that Linux does not promise, and has run on one kernel. A closed standard stream looks open. |
+| 1244 | Very short Dask tasks with keys of their own are slowed, which has no expected failure. |
+| 1120 | A closed standard stream looks open. |
 | 314, 319, 321 to 325, 327 to 330, 624, 628, 943 | Late reports and needless shedding. 322 to 325 and 327 to 329 have not been run again. 318 did not show. |
 | 316, 317 | Two readings found no defect behind Spark's cost. The CUDA path has never run, as no GPU could be had. |
 | 353 to 357, 539 | The page's shape needs jobs to declare their flows. A slow export can be overtaken, and summaries are outside the disk budgets. Three of the manual's contradictions need fixes in the product. |

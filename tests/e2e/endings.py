@@ -48,7 +48,9 @@ def state_of(cluster: Cluster, job: str) -> Json:
     """The job's entry in the list of jobs, with the two gauges on which the alerts rest."""
     peer = cluster.peers[0]
     listed = peer.get("/api/v1/jobs")
-    entry = next((each for each in listed.json()["jobs"] if each["job"] == job), {}) if listed.status == 200 else {}
+    entry: Json = {}
+    if listed.status == 200:
+        entry = next((each for each in listed.json()["jobs"] if each["job"] == job), entry)
     gauges = re.findall(rf'^(holdup_\w+){{job_name="{job}"}} (\S+)', peer.get("/metrics").body.decode(), re.MULTILINE)
     return entry | {
         name: float(value) for name, value in gauges if name in ("holdup_harmed_seconds", "holdup_vanished")

@@ -112,10 +112,9 @@ class SmallFlink(Flink):
 def test_flink(shared_cluster: Cluster, tmp_path: Path, job: str, ending: str) -> None:
     """A failure takes one of two TaskManagers, so that Flink cancels the other's tasks, or else the whole cluster."""
     subprocess.run([ROOT / "adapters/flink/build"], check=True)
-    settings: dict[str, object] = {"taskmanager.numberOfTaskSlots": 1, "parallelism.default": 2}
-    settings |= {"jobmanager.execution.failover-strategy": "full"}
+    settings = {"taskmanager.numberOfTaskSlots": 1, "parallelism.default": 2}
     with SmallFlink(tmp_path, shared_cluster.address, settings) as flink:
-        flink.submit(job, "Shipments", flink.faults)
+        flink.submit(job, "FraudScoring", flink.faults)
         await_work(shared_cluster, job, 2)
         everything = [process.pid for process in [flink.job_manager, *flink.task_managers.values()]]
         if ending == "lost host":
