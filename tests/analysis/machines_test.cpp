@@ -74,16 +74,26 @@ TEST(Machines, OneThatGetsAsMuchCpuTimeAsEverIsItsOwnRival) {
 }
 
 // Its workers wait for a core no longer than the others, but only because they are blocked on threads that have none.
-TEST(Machines, AProcessWhoseOwnThreadsStarveItsWorkersLacksCoresToo) {
+std::vector<Json> with_starved_helpers(const Vitals& at_first) {
   const auto starves = [](WorkerId id, Nanos now) { return now >= kMachineChanges && id / 2 == 1; };
   Script script = computing([&](WorkerId id, Nanos now) { return starves(id, now) ? ms(80) : ms(20); }).write(24);
   place_in_pairs(script, 8);
   sign_slices(script, 24, [&](WorkerId id, Nanos now) {
-    if (now < kMachineChanges) return Vitals{.cpu_ns = ms(24), .run_queue_ns = ms(32)};
+    if (now < kMachineChanges) return at_first;
     return starves(id, now) ? Vitals{.cpu_ns = ms(2), .run_queue_ns = ms(30)}
                             : Vitals{.cpu_ns = ms(6), .run_queue_ns = ms(8)};
   });
-  EXPECT_THAT(places_named(reports(script, 24), 17), ElementsAre("slow_worker h0 p1 cpu_contention"));
+  return reports(script, 24);
+}
+
+TEST(Machines, AProcessWhoseOwnThreadsStarveItsWorkersLacksCoresToo) {
+  const std::vector<Json> all = with_starved_helpers({.cpu_ns = ms(24), .run_queue_ns = ms(32)});
+  EXPECT_THAT(places_named(all, 17), ElementsAre("slow_worker h0 p1 cpu_contention"));
+}
+
+TEST(Machines, AWarmUpInWhichAllWaitedForCoresExcusesNoProcessLater) {
+  const std::vector<Json> all = with_starved_helpers({.cpu_ns = ms(8), .run_queue_ns = ms(90)});
+  EXPECT_THAT(places_named(all, 17), ElementsAre("slow_worker h0 p1 cpu_contention"));
 }
 
 TEST(Machines, ProcessesThatAllWaitForCoresAccuseNobody) {
