@@ -59,7 +59,7 @@ Each has a paragraph of its own, so that changes to two of them merge. When you 
 
 **1319.** All-clears while checkpoints fail, while an executor has been throttled from the start, and while input comes ever later. The checkpoints are [fixed](../flink-measures.md), and so is [the executor](../where-the-harm-is.md), from its first task on. The rest is open.
 
-**1320.** One host's slow network card is put down to the whole network, or to other hosts. Open.
+**1320.** One host's slow network card is put down to the whole network, or to other hosts. [Fixed](../tcp-between-hosts.md) for TCP, by a new measurement. Over RDMA it is a lead that says what was not measured.
 
 **1321.** Cache misses are called a slow executor. A Databricks log is refused. An idle GPU is counted as work. [Fixed](../where-the-harm-is.md).
 

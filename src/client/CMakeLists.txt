@@ -3,6 +3,9 @@ get_target_property(client_sources holdup_client SOURCES)
 list(FILTER client_sources EXCLUDE REGEX client/shared/)
 set_target_properties(holdup_client PROPERTIES SOURCES "${client_sources}")
 
+# The kernel's own header for TCP has more than the C library's, and clashes with it.
+set_source_files_properties(vitals/transfer_meter.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
+
 # For a shared library that has the client in it.
 add_library(holdup_in_library INTERFACE)
 target_sources(holdup_in_library INTERFACE shared/no_static_destructors.cpp)

@@ -15,6 +15,9 @@ void Vitals::add(const Vitals& later) {
   }
   if (!later.frame.empty()) frame = later.frame;
   samples.add(later.samples);
+  if (later.transfers.empty()) return;
+  transfers.insert(transfers.end(), later.transfers.begin(), later.transfers.end());
+  keep_worst(transfers);
 }
 
 Vitals one_sign(std::uint32_t number, std::uint64_t value) {

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "segment/samples.hpp"
+#include "segment/transfers.hpp"
 
 namespace holdup::segment {
 
@@ -48,8 +49,10 @@ struct Vitals {
   Sign state_ns;      // it ran in its state store, as samples of its stack show
   std::string frame;  // where its code was, as `Class.method`; empty if unavailable
   Samples samples;    // they have a section of their own
+  // So have these, which are its process's. One worker of the process has them, in the last slice of each window.
+  std::vector<Transfer> transfers;
 
-  // Amounts and samples are summed. The rest are replaced, if `later` has them.
+  // Amounts, samples and transfers are summed. The rest are replaced, if `later` has them.
   void add(const Vitals& later);
   bool empty() const { return *this == Vitals(); }
   bool operator==(const Vitals&) const = default;

@@ -127,6 +127,7 @@ class SegmentWriter {
       if (const segment::Sign& sign = vitals.*member) fmt::format_to(out, R"(,"{}":{})", name, *sign);
     }
     if (!vitals.frame.empty()) fmt::format_to(out, R"(,"frame":{})", quoted_json(vitals.frame));
+    if (!vitals.transfers.empty()) text_ += transfer_fields(vitals.transfers);
     text_ += "}\n";
     for (const segment::KeyCounts& counts : vitals.samples.keys) write_sample(0, key_fields(counts));
   }

@@ -208,16 +208,16 @@ class Parser {
   void add_vitals(const JsonLine& line, simdjson::dom::object object) {
     const Nanos time = line.time();
     const auto id = line.number<WorkerId>(worker);
-    if (object["stack"].error() == simdjson::SUCCESS || object["keys"].error() == simdjson::SUCCESS) {
-      into_.frames.push_back({packed_samples(simdjson::minify(object)), into_.lines, kPackedSamples});
-      add({time, id, kFrame, static_cast<std::uint32_t>(into_.frames.size() - 1), 0, kPackedSamples});
-    }
+    const auto add_text = [&](std::string text, FrameText holds) {
+      into_.frames.push_back({std::move(text), into_.lines, holds});
+      add({time, id, kFrame, static_cast<std::uint32_t>(into_.frames.size() - 1), 0, holds});
+    };
+    if (object["stack"].error() == simdjson::SUCCESS || object["keys"].error() == simdjson::SUCCESS)
+      add_text(packed_samples(simdjson::minify(object)), kPackedSamples);
     for (const auto [key, value] : object) {
       if (value.is_null()) continue;
-      if (key == "frame") {
-        into_.frames.push_back({std::string(string_in(key, value)), into_.lines});
-        add({time, id, kFrame, static_cast<std::uint32_t>(into_.frames.size() - 1)});
-      }
+      if (key == "frame") add_text(std::string(string_in(key, value)), kOneFrame);
+      if (key == "transfers") add_text(packed_transfers(simdjson::minify(object)), kPackedTransfers);
       const auto* const sign = std::ranges::find(segment::kSigns, key, &segment::SignField::name);
       if (sign == segment::kSigns.end()) continue;
       add({time, id, kSign, segment::sign_number(sign->member), 0, whole_number(key, value, segment::kMaxSign)});

@@ -6,6 +6,7 @@
 
 #include "segment/bytes.hpp"
 #include "segment/names.hpp"
+#include "segment/vitals.hpp"
 #include "traces/export_notes.hpp"
 
 namespace holdup::traces {
@@ -80,6 +81,32 @@ segment::Samples unpack_samples(std::string_view packed) {
   return read_samples(in);
 }
 
+std::string packed_transfers(std::string_view line) {
+  const Fields listed = sample_field(Fields::parse(line, nullptr, false), "transfers");
+  expect_field(listed.is_array() && std::all_of(listed.begin(), listed.end(), std::mem_fn(&Fields::is_object)),
+               "transfers", "an array of objects");
+  std::vector<segment::Transfer> transfers;
+  for (const Fields& given : listed) {
+    segment::Transfer& transfer = transfers.emplace_back(sample_text(given, "from"), sample_text(given, "to"));
+    expect_field(!transfer.from.empty(), "from", "an address");
+    expect_field(!transfer.to.empty(), "to", "an address");
+    for (const auto& [name, member] : segment::kTcpFields) {
+      const std::string key(name);
+      if (!sample_field(given, key.c_str()).is_null())
+        transfer.figures.*member = sample_count(given, key.c_str(), segment::kMaxSign);
+    }
+  }
+  segment::keep_worst(transfers);
+  segment::Writer out;
+  write_transfers(out, transfers);
+  return std::string(out.view());
+}
+
+std::vector<segment::Transfer> unpack_transfers(std::string_view packed) {
+  segment::Reader in(packed);
+  return segment::read_transfers(in);
+}
+
 std::string stack_fields(const segment::Stack& stack) {
   std::vector<std::string> frames;
   stack.for_each_frame([&](std::string_view frame) { frames.push_back(quoted_json(frame)); });
@@ -96,6 +123,15 @@ std::string key_fields(const segment::KeyCounts& counts) {
         fmt::format(R"({{{}"records":{}}})", text.empty() ? "" : R"("key":)" + quoted_json(text) + ",", count));
   return fmt::format(R"(,"keys":{{"op":{},"records":{},"heavy":[{}]}})", quoted_json(counts.op), counts.records,
                      fmt::join(heavy, ","));
+}
+
+std::string transfer_fields(const std::vector<segment::Transfer>& transfers) {
+  std::vector<std::string> objects;
+  for (const auto& [from, to, figures] : transfers) {
+    std::string& object = objects.emplace_back(fmt::format(R"("from":{},"to":{})", quoted_json(from), quoted_json(to)));
+    for (const auto& [name, member] : segment::kTcpFields) object += fmt::format(R"(,"{}":{})", name, figures.*member);
+  }
+  return fmt::format(R"(,"transfers":[{{{}}}])", fmt::join(objects, "},{"));
 }
 
 }  // namespace holdup::traces

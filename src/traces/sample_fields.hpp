@@ -1,19 +1,24 @@
-// Stacks and keys as fields of a `vitals` line.
+// Stacks, keys and transfers as fields of a `vitals` line.
 #pragma once
 
 #include <string>
 #include <string_view>
 
 #include "segment/samples.hpp"
+#include "segment/transfers.hpp"
 
 namespace holdup::traces {
 
 // The samples in a line, as a segment's section would hold them. Throws Error, naming the field that is wrong.
 std::string packed_samples(std::string_view line);
 segment::Samples unpack_samples(std::string_view packed);
+// Likewise its transfers.
+std::string packed_transfers(std::string_view line);
+std::vector<segment::Transfer> unpack_transfers(std::string_view packed);
 
 // Each field comes after a comma.
 std::string stack_fields(const segment::Stack& stack);
 std::string key_fields(const segment::KeyCounts& counts);
+std::string transfer_fields(const std::vector<segment::Transfer>& transfers);
 
 }  // namespace holdup::traces

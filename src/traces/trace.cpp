@@ -53,6 +53,7 @@ std::uint32_t Trace::frame(std::string_view text, FrameText holds) {
 segment::Vitals Trace::vitals_in(const Event& frame) const {
   const std::string& text = *frames_[frame.label];
   if (frame.value == kPackedSamples) return {.samples = unpack_samples(text)};
+  if (frame.value == kPackedTransfers) return {.transfers = unpack_transfers(text)};
   return {.frame = text};
 }
 

@@ -162,32 +162,6 @@ TEST(Causes, ALongBackOffOnALossyNetworkIsNoStallUntilItOutlastsTcp) {
   EXPECT_EQ(all[17]["verdict"]["kind"], "stalled");
 }
 
-TEST(Causes, PacketsThatAreLostInsideACollectiveAreTheNetworks) {
-  for (const Nanos queued : {ms(0), ms(70)}) {
-    Script script(3);
-    std::uint64_t step = 0;
-    for (Nanos now = 0; now < ms(13'000); ++step) {
-      const Nanos next = now + ms(11) + (now >= ms(6000) && step % 8 == 0 ? ms(205) : 0);
-      for (WorkerId id = 0; id < 3; ++id) {
-        script.run(id, now, "train");
-        script.add(id, now + ms(10), Kind::wait_group, 0, step);
-      }
-      now = next;
-    }
-    for (WorkerId id = 0; id < 3; ++id) {
-      script[id].names.host = "h" + std::to_string(id);
-      for (Nanos time = ms(6000); time < ms(12'000); time += kSliceLength)
-        script[id].vitals[time] = {.cpu_ns = ms(30),
-                                   .run_queue_ns = id == 2 ? queued : 0,
-                                   .tcp_segments = 30,
-                                   .retransmissions = id == 1 ? 2 : 1};
-    }
-    const Json verdict = reports(script, 12).back()["verdict"];
-    EXPECT_EQ(verdict["kind"] == "slow_network", queued == 0) << verdict;
-    EXPECT_TRUE(queued > 0 || verdict["host"] == "h1") << verdict;
-  }
-}
-
 TEST(Causes, ADelayThatBeginsWithinAWindowIsLatency) {
   for (const Nanos onset : {ms(6100), ms(6500), ms(6800)}) {
     const auto oversleep = [&](WorkerId id, Nanos now) {

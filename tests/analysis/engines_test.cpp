@@ -22,7 +22,7 @@ Script with_slow_collectives() {
 TEST(Engines, CollectivesThatEndLateAreASlowNetwork) {
   const std::vector<Json> all = reports(with_slow_collectives(), 24);
   EXPECT_THAT(answers(all, 10, 20), ElementsAre("slower slow_network"));
-  EXPECT_EQ(all[19]["verdict"]["confirmed"], true);
+  EXPECT_EQ(all[19]["verdict"]["confirmed"], false);
   EXPECT_THAT(all[19]["verdict"]["text"], HasSubstr("after all have entered"));
   EXPECT_THAT(answers(all, 22), ElementsAre("fine none"));
 }

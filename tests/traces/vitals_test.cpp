@@ -27,6 +27,14 @@ std::vector<segment::Segment> segments_of(std::string_view text) {
   return segments;
 }
 
+void expect_survives_an_export(const std::string& text) {
+  Input input = input_of(bundle_of(text));
+  BundleReader reader(input);
+  std::string exported;
+  write_jsonl(reader, [&](std::string_view part) { exported += part; });
+  EXPECT_TRUE(segments_of(exported) == segments_of(text)) << exported;
+}
+
 std::string fetching_source() {
   return line_at(0, R"("ev":"run","op":"read")") + line_at(10, R"("ev":"vitals","cpu_ns":5,"steal_ns":null,"x":1)") +
          line_at(20, R"("ev":"vitals","cpu_ns":7,"run_queue_ns":0,"frame":"Fetcher.\"poll\"")") +
@@ -51,13 +59,7 @@ TEST(TraceVitals, AWaitNamesItsSystemInEverySliceThatItCrosses) {
   EXPECT_EQ(segments[3].events.at(0).peer, 0);
 }
 
-TEST(TraceVitals, SurviveAnExport) {
-  Input input = input_of(bundle_of(fetching_source()));
-  BundleReader reader(input);
-  std::string exported;
-  write_jsonl(reader, [&](std::string_view part) { exported += part; });
-  EXPECT_TRUE(segments_of(exported) == segments_of(fetching_source())) << exported;
-}
+TEST(TraceVitals, SurviveAnExport) { expect_survives_an_export(fetching_source()); }
 
 TEST(TraceVitals, StacksAndKeysSurviveAnExport) {
   const std::string text =
@@ -72,11 +74,21 @@ TEST(TraceVitals, StacksAndKeysSurviveAnExport) {
   EXPECT_EQ(samples.stacks[0].op + samples.stacks[1].op + samples.stacks[1].remote, "readjoindb:5432");
   EXPECT_EQ(samples.keys, (std::vector<segment::KeyCounts>{{"join", 90, {{"a", 50}, {"", 9}}}}));
 
-  Input input = input_of(bundle_of(text));
-  BundleReader reader(input);
-  std::string exported;
-  write_jsonl(reader, [&](std::string_view part) { exported += part; });
-  EXPECT_TRUE(segments_of(exported) == segments_of(text)) << exported;
+  expect_survives_an_export(text);
+}
+
+TEST(TraceVitals, TransfersAddUpByAddressAndSurviveAnExport) {
+  const auto sent = [](std::string_view figures) {
+    return line_at(5, fmt::format(R"("ev":"vitals","transfers":[{{"from":"::1","to":"::2",{}}}])", figures));
+  };
+  const std::string text = line_at(0, R"("ev":"run","op":"read")") + sent(R"("segments":3,"round_trip_ns":100,"x":1)") +
+                           sent(R"("segments":1,"round_trip_ns":500,"retransmissions":1)") +
+                           line_at(30, R"("ev":"end")");
+  EXPECT_EQ(
+      segments_of(text).at(0).vitals.transfers,
+      (std::vector<segment::Transfer>{{"::1", "::2", {.segments = 4, .retransmissions = 1, .round_trip_ns = 200}}}));
+
+  expect_survives_an_export(text);
 }
 
 TEST(TraceVitals, OpenTheSampleOfVersion2) {
@@ -97,6 +109,9 @@ TEST(TraceVitals, MistakesAreNamed) {
   refuses(R"("ev":"vitals","stack":["a"],"own":1)", R"("own" must be a whole number from 0 to 0)");
   refuses(R"("ev":"vitals","keys":{"records":5,"heavy":[{"records":6}]})", "from 0 to 5");
   refuses(R"("ev":"vitals","keys":{"records":5,"heavy":[3]})", R"("records" must be)");
+  refuses(R"("ev":"vitals","transfers":[3])", R"("transfers" must be an array of objects)");
+  refuses(R"("ev":"vitals","transfers":[{"from":"a"}])", R"("to" must be an address)");
+  refuses(R"("ev":"vitals","transfers":[{"from":"a","to":"b","bytes":-1}])", R"("bytes" must be a whole number)");
   refuses(R"("ev":"backlog")", R"("records" is missing)");
   refuses(R"("ev":"wait","for":3)", "must be a string");
   refuses(R"("ev":"wait","for":"db","on":1)", "on no worker");

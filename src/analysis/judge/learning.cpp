@@ -5,6 +5,7 @@
 #include "analysis/judge/machines.hpp"
 #include "analysis/judge/scale.hpp"
 #include "analysis/judge/speeds.hpp"
+#include "analysis/judge/tcp_trouble.hpp"
 #include "analysis/window/fetches.hpp"
 
 namespace holdup::analysis {
@@ -80,6 +81,7 @@ void learn_window(const Case& now, Verdict& verdict) {
   if (burst) next.usual_step = std::max(next.usual_step, now.step);
   learn_speeds(now, well, next);
   learn_links(now, well, next);
+  learn_tcp(now, well, next);
   next.age = std::min(next.age, kMostLessons) + 1;
   if (!well) return;
   learn_flow(now, verdict.symptom.flow, next.flow);

@@ -15,6 +15,7 @@
 #include "analysis/judge/parameters.hpp"
 #include "analysis/judge/sample_past.hpp"
 #include "analysis/judge/stall_past.hpp"
+#include "analysis/judge/tcp_past.hpp"
 #include "analysis/judge/work_past.hpp"
 #include "analysis/window/members.hpp"
 
@@ -353,14 +354,13 @@ struct Past {
   LinkPast unlisted_link;              // likewise
   std::array<Nanos, 2> usual_delay{};  // between hosts, and within one
   std::vector<Track> tracks;
-  std::vector<RunnerUp> runners_up;                  // the last window's suspects
-  std::vector<std::vector<RunnerUp>> noise;          // what came and went in each window
-  std::map<int, Nanos> pauses;                       // the longest lately, of a few workers
-  std::optional<Finding> root;                       // of the last window's stall
-  Ratio usual_crowding = 0;                          // the workers' time in the run queue, over their time on a core
-  std::int64_t usual_read = 0;                       // records in a window, by a source that tells its backlog
-  std::vector<std::pair<std::int64_t, int>> resent;  // a fading sum of retransmissions, for the workers with most
-  int spells = 0, since_spell = 0;  // mild slownesses that passed by themselves, and windows since the last
+  std::vector<RunnerUp> runners_up;          // the last window's suspects
+  std::vector<std::vector<RunnerUp>> noise;  // what came and went in each window
+  std::map<int, Nanos> pauses;               // the longest lately, of a few workers
+  std::optional<Finding> root;               // of the last window's stall
+  Ratio usual_crowding = 0;                  // the workers' time in the run queue, over their time on a core
+  std::int64_t usual_read = 0;               // records in a window, by a source that tells its backlog
+  int spells = 0, since_spell = 0;           // mild slownesses that passed by themselves, and windows since the last
   Recess recess;
   Climb climb;
   Leftover leftover;
@@ -391,14 +391,15 @@ struct Past {
   Deaths deaths;
   Recess lull;  // in its input
   FlowPast flow;
+  TcpPast tcp;
   Retired retired;
 
   MSGPACK_DEFINE(age, lessons, stopped, harmed, kept_up, retired, usual_step, path_step, unlisted_busy, unlisted_link,
                  broke, active, members, arrears, job, phase, stages, fillers, links, usual_delay, tracks, runners_up,
                  noise, pauses, root, incident, restarts, since_restart, lost, failure, usual_read, climb, input_fell,
-                 uploads, usual_crowding, resent, spells, since_spell, retired, recess, since_end, failed_for,
+                 uploads, usual_crowding, retired, spells, since_spell, retired, recess, since_end, failed_for,
                  event_time, leftover, failed, work, stall, claims, unclaimed, harm, usual_workers, to_accept, elastic,
-                 supply, passed, samples, waves, chores, deaths, lull, flow)
+                 supply, passed, samples, waves, chores, deaths, lull, flow, tcp)
 };
 
 // After a break, nothing that was going on still is.

@@ -24,7 +24,6 @@ class PastMover {
     }
     moves_.apply_to_keys(past.pauses);
     if (past.root && !keep(*past.root)) past.root.reset();
-    Renumbering::keep_if(past.resent, [&](auto& entry) { return moves_.apply(entry.second); });
     move_incident(past.incident);
     if (!moves_.apply(past.failed)) past.failed = kNobody;
     keep_each(past.claims);

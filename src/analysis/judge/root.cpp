@@ -5,6 +5,7 @@
 #include "analysis/judge/hierarchy.hpp"
 #include "analysis/judge/phases.hpp"
 #include "analysis/judge/stall.hpp"
+#include "analysis/judge/tcp_trouble.hpp"
 #include "analysis/window/fetches.hpp"
 
 namespace holdup::analysis {
@@ -46,6 +47,19 @@ bool is_a_sequel(const Case& now, const Finding& root, const Finding& accused) {
          incident.finding.culprit == root.culprit && root.evidence.value * kMillisecond > kTrustAfter * kWindowLength;
 }
 
+// A run or a wait that is overdue, off its core and at a host whose network is measured to be slow, waits for that.
+bool waits_for_the_network(const Case& now, const Finding& root, const Verdict& verdict) {
+  if (verdict.findings.empty() || verdict.fading || !is_measured_by_tcp(verdict.findings.front())) return false;
+  const Trouble kind = root.culprit.kind;
+  if (root.witness.first == kNobody || !root.cycle.empty() ||
+      (kind != Trouble::slow_worker && kind != Trouble::stalled))
+    return false;
+  const WorkerFacts& worker = now.seen.workers.at(root.witness.first);
+  const auto reaches = [&](PieceId way) { return now.share_a_machine(way, root.witness); };
+  return of_window(worker.vitals.cpu_ns.value_or(0) + time_stopped(worker, true).value_or(0)) < kExplains &&
+         std::ranges::any_of(verdict.findings.front().pieces, reaches);
+}
+
 }  // namespace
 
 void take_root(const Case& now, Verdict& verdict) {
@@ -82,7 +96,7 @@ void take_root(const Case& now, Verdict& verdict) {
       roots.empty())
     roots = {now.before.incident.finding};
   verdict.next.root.reset();
-  if (roots.empty()) return;
+  if (roots.empty() || waits_for_the_network(now, roots.front(), verdict)) return;
   // A message or a source may be held up for long behind a culprit that is still at work.
   const Trouble kind = roots.front().culprit.kind;
   const bool is_indirect = kind == Trouble::starved || (kind == Trouble::stalled && roots.front().cycle.empty());

@@ -10,6 +10,7 @@
 #include "analysis/judge/sequential_test.hpp"
 #include "analysis/judge/slow_collectives.hpp"
 #include "analysis/judge/speeds.hpp"
+#include "analysis/judge/tcp_trouble.hpp"
 
 namespace holdup::analysis {
 namespace {
@@ -194,9 +195,6 @@ std::vector<Finding> find_suspects(const Case& now, const Symptom& symptom, Past
   for (const std::vector<Finding>& more : {in_links, work.more, work.stages}) {
     suspects.insert(suspects.end(), more.begin(), more.end());
   }
-  count_retransmissions(now, next);
-  if (const std::optional<Finding> loss = symptom.is_slower() ? loss_in_collectives(now, next) : std::nullopt)
-    suspects.push_back(*loss);
   set_side_by_side(now, suspects);
   std::ranges::stable_sort(suspects, std::greater(),
                            [&](const Finding& f) { return std::pair(cost_of(f, symptom), f.excess); });
@@ -207,6 +205,7 @@ std::vector<Finding> find_suspects(const Case& now, const Symptom& symptom, Past
   }
   excuse_slow_wake_ups(now, symptom, suspects, next);
   if (!now.shows_loads()) std::erase_if(suspects, [](const Finding& f) { return f.cause == Cause::more_work; });
+  find_tcp_trouble(now, symptom, suspects, next);
   if (const auto network = find_slow_collectives(now, symptom, suspects, next)) suspects.push_back(*network);
   if (const std::optional<Finding> shrunk = find_shrunk_stage(now, symptom, next)) suspects.push_back(*shrunk);
   return suspects;

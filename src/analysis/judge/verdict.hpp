@@ -10,6 +10,7 @@
 //   newcomers        whether it is only warming up
 //   hierarchy        the smallest things that explain that excess
 //   scale            a stage that has lost workers
+//   tcp_trouble      the hosts between which packets are lost or delayed
 //   suspects         all of those, side by side
 //   sequential_test  whether it is more than noise, and costs enough to matter
 //   cause            why, and whether a restart helps

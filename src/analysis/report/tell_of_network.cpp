@@ -1,6 +1,8 @@
 #include <ranges>
 
+#include "analysis/judge/tcp_trouble.hpp"
 #include "analysis/report/teller.hpp"
+#include "analysis/window/host_pairs.hpp"
 
 namespace holdup::analysis {
 namespace {
@@ -13,6 +15,7 @@ class NetworkTeller : Teller {
 
   Words write() const {
     if (evidence_.measure == "silent_ms") return abandoned_link();
+    if (is_measured_by_tcp(finding_)) return tcp_trouble();
     return culprit_.kind == Trouble::slow_link ? slow_link() : slow_network();
   }
 
@@ -75,14 +78,60 @@ class NetworkTeller : Teller {
                         located(now_, culprit_.worker), located(now_, culprit_.to))};
   }
 
+  // "TCP sends 8% of its packets from a to b again, against 0% between other hosts."
+  std::string tcp_figures(const std::string& where) const {
+    const bool lossy = finding_.cause == Cause::packet_loss;
+    const auto figure = [&](std::int64_t value) {
+      return lossy ? fmt::format("{:g}%", static_cast<double>(value) / 10) : duration(value * kMicrosecond);
+    };
+    const std::string others =
+        evidence_.like > 0 ? fmt::format(" and {} between other hosts", figure(evidence_.typical)) : "";
+    return fmt::format(fmt::runtime(lossy ? "TCP loses {} of its packets {}, against {} before{}."
+                                          : "TCP's round trip is {} {}, against {} before{}."),
+                       figure(evidence_.value), where, figure(evidence_.past), others);
+  }
+
+  Words tcp_trouble() const {
+    const bool one_way = finding_.cause == Cause::packet_loss && !finding_.both_ways;
+    const std::string& host = culprit_.host;
+    if (culprit_.is_link()) {
+      const std::string where =
+          fmt::format(fmt::runtime(one_way ? "from {} to {}" : "between {} and {}"), host, culprit_.to_host);
+      return {tcp_figures(where),
+              fmt::format("Check the network {}. Nothing shows which end is at fault, so check both cards.", where),
+              "A restart helps only if it moves the work off that link."};
+    }
+    if (culprit_.is_everywhere()) {
+      return {fmt::format("The network is slow between {} pairs of hosts. At the worst, {}", finding_.members,
+                          tcp_figures("there")),
+              "No one machine is at fault. Check what the hosts share, such as a switch, and what else uses it.",
+              kNoRestart};
+    }
+    const bool inward = now_.members.at(finding_.witness.second).names.host == host;
+    return {
+        fmt::format("The network of {} is slow. {}{}", host,
+                    tcp_figures(fmt::format("{} {}",
+                                            !one_way ? "to and from"
+                                            : inward ? "into"
+                                                     : "out of",
+                                            host)),
+                    finding_.guessed ? " Too little shows that the other hosts are spared, so they may not be." : ""),
+        fmt::format("Check the network card and switch port of {}.", host),
+        "A restart helps only if it moves the work to another host."};
+  }
+
   Words slow_network() const {
     if (evidence_.measure == "collective_percent") {
-      return {fmt::format(
-                  "Collectives take {} their usual time after all have entered, and are on {} of the critical path.",
-                  factor(evidence_.value, evidence_.past), in_percent(share_)),
-              "No member is seen to be slow. Check the network between them, and whether they send more than before. "
-              "A collective does not show which of its links is slow.",
-              "A restart helps only if it moves the work off that link."};
+      return {
+          fmt::format(
+              "Collectives take {} their usual time after all have entered, and are on {} of the critical path.",
+              factor(evidence_.value, evidence_.past), in_percent(share_)),
+          fmt::format("No member is seen to be slow. Check the network between them, and whether they send more than "
+                      "before. {} So the events do not show which link is slow, if any is.",
+                      pairs_of_hosts(now_.seen).empty()
+                          ? "No TCP traffic between their hosts was measured, and RDMA is not measured at all."
+                          : "TCP between their hosts is no worse than usual for its load, but RDMA is not measured."),
+          "A restart helps only if it moves the work off that link."};
     }
     if (culprit_.is_everywhere()) {
       return {
@@ -93,11 +142,8 @@ class NetworkTeller : Teller {
     }
     const bool host = culprit_.worker == kNobody;
     const std::string who = host ? culprit_.host : name(culprit_.worker);
-    return {evidence_.measure == "retransmissions"
-                ? fmt::format("Collectives take long after all have entered, and {} sent {} packets again in a second.",
-                              who, evidence_.value)
-                : fmt::format("Messages on {} link{} of {} {}", finding_.members, finding_.members == 1 ? "" : "s", who,
-                              delays()),
+    return {fmt::format("Messages on {} link{} of {} {}", finding_.members, finding_.members == 1 ? "" : "s", who,
+                        delays()),
             fmt::format("Check the network card and switch port of {}.{}",
                         host ? culprit_.host : located(now_, culprit_.worker), network_hint()),
             unless_hinted("A restart helps only if it moves the work to another host.")};

@@ -2,6 +2,7 @@
 
 #include "analysis/slice/members.hpp"
 #include "analysis/slice/op_table.hpp"
+#include "base/hash.hpp"
 #include "base/prefetch.hpp"
 #include "segment/names.hpp"
 
@@ -63,6 +64,10 @@ class Totaller {
     }
     if (!head.vitals.frame.empty() && survey_.frames.size() < kMaxFrames)
       survey_.frames.emplace_back(worker, head.vitals.frame);
+    const std::size_t most = std::max<std::size_t>(2, kMaxSendings / workers_);
+    for (const auto& [from, to, figures] :
+         std::span(head.vitals.transfers).first(std::min(most, head.vitals.transfers.size())))
+      survey_.sendings.push_back({worker, hash(from), hash(to), figures});
   }
 
   void add_uses(const Timeline& line, std::span<const segment::RunTotals> runs) {

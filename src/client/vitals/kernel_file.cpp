@@ -24,7 +24,7 @@ std::string_view KernelFile::read() const {
 }
 
 std::string_view take_word(std::string_view& text) {
-  const auto is_space = [](char c) { return c == ' ' || c == '\n'; };
+  const auto is_space = [](char c) { return c == ' ' || c == '\t' || c == '\n'; };
   const auto* const begin = std::find_if_not(text.begin(), text.end(), is_space);
   const auto* const end = std::find_if(begin, text.end(), is_space);
   text = {end, text.end()};

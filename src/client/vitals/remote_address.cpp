@@ -52,21 +52,15 @@ std::string with_port(int family, const void* host, in_port_t port) {
   return (family == AF_INET6 ? "[" + text + "]" : text) + ":" + std::to_string(ntohs(port));
 }
 
-std::string far_end_of(int descriptor) {
-  union {
-    sockaddr_storage storage;
-    sockaddr any;
-    sockaddr_in v4;
-    sockaddr_in6 v6;
-    sockaddr_un local;
-  } end{};
-  socklen_t size = sizeof end;
-  // Unlike getpeername, the option also knows whom a socket is still connecting to. It needs the address's exact size.
-  if (getpeername(descriptor, &end.any, &size) != 0 &&
-      (getsockname(descriptor, &end.any, &size) != 0 ||
-       getsockopt(descriptor, SOL_SOCKET, SO_PEERNAME, &end, &size) != 0)) {
-    return "";
-  }
+union SocketEnd {
+  sockaddr_storage storage;
+  sockaddr any;
+  sockaddr_in v4;
+  sockaddr_in6 v6;
+  sockaddr_un local;
+};
+
+std::string text_of(const SocketEnd& end) {
   switch (end.storage.ss_family) {
     case AF_INET:
       return with_port(AF_INET, &end.v4.sin_addr, end.v4.sin_port);
@@ -82,6 +76,24 @@ std::string far_end_of(int descriptor) {
 }
 
 }  // namespace
+
+std::string near_end_of(int descriptor) {
+  SocketEnd end{};
+  socklen_t size = sizeof end;
+  return getsockname(descriptor, &end.any, &size) == 0 ? text_of(end) : "";
+}
+
+std::string far_end_of(int descriptor) {
+  SocketEnd end{};
+  socklen_t size = sizeof end;
+  // Unlike getpeername, the option also knows whom a socket is still connecting to. It needs the address's exact size.
+  if (getpeername(descriptor, &end.any, &size) != 0 &&
+      (getsockname(descriptor, &end.any, &size) != 0 ||
+       getsockopt(descriptor, SOL_SOCKET, SO_PEERNAME, &end, &size) != 0)) {
+    return "";
+  }
+  return text_of(end);
+}
 
 std::string remote_address(pid_t thread) {
   std::string_view call = KernelFile("/proc/self/task/" + std::to_string(thread) + "/syscall").read();

@@ -85,6 +85,7 @@ void Sampler::sample(SliceId open, Nanos now, std::span<Worker* const> workers, 
 
   // Otherwise this is the first sample, or the cluster's clock has jumped.
   const bool continuous = first < open && (open - first - 2) * kSliceLength < length;
+  if (window_ended && continuous) give_transfers(first_slice(window_of(open)) - 1, workers, sink);
   for (std::size_t place = 0; place < workers.size(); ++place) {
     Subject& subject = subjects_[workers[place]];
     if (subject.meter && std::ranges::equal_range(numbers, subject.meter->thread()).size() > 1) {
@@ -100,6 +101,14 @@ void Sampler::sample(SliceId open, Nanos now, std::span<Worker* const> workers, 
       spread(vitals, open - first, [&](SliceId slice, const Vitals& part) { sink(place, first + slice, part); });
     }
   }
+}
+
+// They are the process's, so only one of its workers gets them.
+void Sampler::give_transfers(SliceId slice, std::span<Worker* const> workers, const Sink& sink) {
+  const Vitals vitals{.transfers = transfers_.read()};
+  const auto bearer = std::ranges::find_if(
+      workers, [&](const Worker* worker) { return worker->life == Worker::Life::open && !subjects_[worker].is_new; });
+  if (bearer != workers.end() && !vitals.empty()) sink(bearer - workers.begin(), slice, vitals);
 }
 
 Vitals Sampler::read_thread(Worker& worker, Subject& subject, Nanos now, bool process_faulted) {

@@ -12,6 +12,7 @@
 #include "client/recording/recorder.hpp"
 #include "client/recording/stopwatch.hpp"
 #include "client/vitals/meters.hpp"
+#include "client/vitals/transfer_meter.hpp"
 
 namespace holdup::client {
 
@@ -43,12 +44,14 @@ class Sampler {
   segment::Vitals read_thread(Worker& worker, Subject& subject, Nanos now, bool process_faulted);
   Nanos stopped_time(Nanos throttled, bool window_ended);
   void read_machine(Nanos now);
+  void give_transfers(SliceId slice, std::span<Worker* const> workers, const Sink& sink);
   void add_machine_signs(segment::Vitals& vitals, const Subject& subject, bool window_ended) const;
 
   const Stopwatch& runtime_pauses_;
   const std::size_t enough_workers_;
   QuotaMeter quota_;
   MachineMeter machine_;
+  TransferMeter transfers_;
   std::optional<ThreadMeter> shipper_;
   Gain process_faults_, paused_;
   std::map<const Worker*, Subject> subjects_;

@@ -1,0 +1,143 @@
+// Where TCP's figures between hosts place a slow network.
+#include <fmt/format.h>
+
+#include "analysis/job_matchers.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+using segment::TcpFigures;
+
+constexpr int kTcpOnset = 10, kTcpWindows = 20;
+constexpr TcpFigures kSound{.bytes = 50'000'000, .sending_ns = ms(30), .segments = 35'000, .round_trip_ns = ms(1) / 10};
+constexpr TcpFigures kQueued{.bytes = 20'000'000, .sending_ns = ms(600), .segments = 14'000, .round_trip_ns = ms(5)};
+constexpr TcpFigures kLossy{20'000'000, ms(600), 14'000, 1400, kSound.round_trip_ns};
+
+// Each rank has a host of its own. From the onset, their collectives take `delay` more.
+struct Training {
+  std::function<std::optional<TcpFigures>(WorkerId from, WorkerId to)> faulty;
+  WorkerId hosts = 4;
+  Nanos delay = ms(60);
+  TcpFigures before = kSound;
+  std::function<std::string(WorkerId)> own_address = [](WorkerId id) { return fmt::format("10.0.0.{}", id); };
+
+  Script write() const {
+    Script script(hosts);
+    std::uint64_t step = 0;
+    for (Nanos now = 0; now < kTcpWindows * kSecond; ++step) {
+      for (WorkerId id = 0; id < hosts; ++id) {
+        script.run(id, now, "train", 100);
+        script.add(id, now + ms(35), Kind::output);
+        script.add(id, now + ms(35) + id, Kind::wait_group, 0, step);
+      }
+      now += ms(40) + (now >= kTcpOnset * kSecond ? delay : 0);
+    }
+    for (WorkerId id = 0; id < hosts; ++id) {
+      script[id].names.host = fmt::format("h{}", id);
+      for (int window = 0; window < kTcpWindows; ++window) {
+        for (WorkerId to = 0; to < hosts; ++to) {
+          const std::optional<TcpFigures> figures = faulty(id, to);
+          if (to == id || !figures) continue;
+          script[id].vitals[(window + 1) * kSecond - 1].transfers.push_back(
+              {own_address(id), fmt::format("10.0.0.{}", to), window < kTcpOnset ? before : *figures});
+        }
+      }
+    }
+    return script;
+  }
+
+  // The different verdicts once the fault has lasted a little.
+  std::set<std::string> places() const {
+    std::set<std::string> found;
+    for (const Json& report : reports(write(), kTcpWindows) | std::views::drop(kTcpOnset + 5)) {
+      const Json& verdict = report["verdict"];
+      std::string place = verdict["kind"];
+      for (const char* field : {"host", "from_host", "to_host"})
+        place += verdict.contains(field) ? " " + verdict.value(field, "") : "";
+      found.insert(place + (verdict.value("confirmed", true) ? "" : ", a lead"));
+    }
+    return found;
+  }
+  Json last_verdict() const { return reports(write(), kTcpWindows).back()["verdict"]; }
+};
+
+TcpFigures queued_at_two(WorkerId from, WorkerId to) { return from == 2 || to == 2 ? kQueued : kSound; }
+
+TEST(TcpTrouble, AQueueAtOneCardIsThatHostsAmongFewHostsOrMany) {
+  for (const WorkerId hosts : {3, 4, 24})
+    EXPECT_THAT((Training{queued_at_two, hosts}.places()), ElementsAre("slow_network h2")) << hosts;
+  const Json verdict = Training{queued_at_two}.last_verdict();
+  EXPECT_THAT(verdict["text"], HasSubstr("round trip is 5.0 ms to and from h2"));
+  EXPECT_EQ(verdict["restart_helps"], false);
+}
+
+TEST(TcpTrouble, LossIntoAHostIsItsOwnThoughOnlyTheOthersSendAgain) {
+  const Training inward{[](WorkerId, WorkerId to) { return to == 1 ? kLossy : kSound; }};
+  EXPECT_THAT(inward.places(), ElementsAre("slow_network h1"));
+  EXPECT_EQ(inward.last_verdict()["cause"], "packet_loss");
+  EXPECT_THAT(inward.last_verdict()["text"], HasSubstr("of its packets into h1"));
+  const Training outward{[](WorkerId from, WorkerId) { return from == 1 ? kLossy : kSound; }};
+  EXPECT_THAT(outward.places(), ElementsAre("slow_network h1"));
+  EXPECT_THAT(outward.last_verdict()["text"], HasSubstr("of its packets out of h1"));
+}
+
+TEST(TcpTrouble, LossOnOneWayAccusesNeitherEnd) {
+  const auto one_way = [](WorkerId from, WorkerId to) { return from == 3 && to == 1 ? kLossy : kSound; };
+  for (const WorkerId hosts : {4, 8}) EXPECT_THAT((Training{one_way, hosts}.places()), ElementsAre("slow_link h3 h1"));
+}
+
+TEST(TcpTrouble, FarMilderTroubleElsewhereDoesNotWidenIt) {
+  TcpFigures noisy = kSound, choked = kQueued;
+  noisy.round_trip_ns = ms(2);
+  choked.round_trip_ns = ms(300);
+  EXPECT_THAT(Training{[&](WorkerId from, WorkerId to) { return from == 2 || to == 2 ? choked : noisy; }}.places(),
+              ElementsAre("slow_network h2"));
+  const auto one_way = [&](WorkerId from, WorkerId to) {
+    return from == 3 && to == 1 ? kLossy : from == 1 || to == 1 ? noisy : kSound;
+  };
+  EXPECT_THAT(Training{one_way}.places(), ElementsAre("slow_link h3 h1"));
+}
+
+TEST(TcpTrouble, TroubleEverywhereNamesNoHost) {
+  for (const TcpFigures& figures : {kQueued, kLossy})
+    EXPECT_THAT(Training{[&](WorkerId, WorkerId) { return figures; }}.places(), ElementsAre("slow_network"));
+}
+
+TEST(TcpTrouble, AHubIsOnlyALeadSinceNoOtherPairIsMeasured) {
+  const auto star = [](WorkerId from, WorkerId to) {
+    return from == 0 || to == 0 ? std::optional(kQueued) : std::nullopt;
+  };
+  EXPECT_THAT(Training{star}.places(), ElementsAre("slow_network h0, a lead"));
+}
+
+TEST(TcpTrouble, AcknowledgementsThatAReceiverHoldsBackAreNotItsNetworks) {
+  EXPECT_THAT(Training{[](WorkerId, WorkerId to) { return to == 2 ? kQueued : kSound; }}.places(),
+              ElementsAre("slow_network, a lead"));
+}
+
+TEST(TcpTrouble, AQueueThatMoreTrafficExplainsIsNoFaultOfTheCard) {
+  const auto busier = [](WorkerId from, WorkerId to) {
+    TcpFigures figures = queued_at_two(from, to);
+    figures.bytes = figures == kQueued ? 3 * kSound.bytes : kSound.bytes;
+    return figures;
+  };
+  EXPECT_THAT(Training{busier}.places(), ElementsAre("slow_network, a lead"));
+}
+
+TEST(TcpTrouble, AJobThatLosesNothingOrHasAlwaysFilledItsLinksHasNoFinding) {
+  EXPECT_THAT((Training{.faulty = queued_at_two, .delay = 0}.places()), ElementsAre("none"));
+  const auto full = [](WorkerId, WorkerId) { return kLossy; };
+  EXPECT_THAT((Training{.faulty = full, .delay = 0, .before = kLossy}.places()), ElementsAre("none"));
+}
+
+TEST(TcpTrouble, WithoutFiguresOrWithAddressesThatHostsShareItSaysWhatWasNotMeasured) {
+  const Training rdma{[](WorkerId, WorkerId) { return std::optional<TcpFigures>(); }};
+  const Training translated{.faulty = queued_at_two, .own_address = [](WorkerId) { return "10.0.0.2"; }};
+  for (const Training& job : {rdma, translated}) {
+    EXPECT_THAT(job.places(), ElementsAre("slow_network, a lead"));
+    EXPECT_THAT(job.last_verdict()["advice"], HasSubstr("No TCP traffic between their hosts was measured"));
+  }
+}
+
+}  // namespace
+}  // namespace holdup::analysis

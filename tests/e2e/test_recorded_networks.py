@@ -1,0 +1,39 @@
+"""Real programs on three or four hosts, with real faults in the network between them. The answers are model-labelled.
+
+The DDP job uses Gloo. Where its links are full, every card carries 600 Mbit/s, and two of its four hosts share a core.
+"""
+
+import pytest
+from local_cluster import Json
+from test_recorded_programs import verdicts_of
+
+IN_NETWORK = ("slow_network", "slow_link")
+# The recording, the second in which its fault begins, the first from which it is named, and the place.
+FAULTS = [
+    ("ddp-slow-card", 9, 11, "machine2"),  # what it sends is limited to 300 Mbit/s
+    ("ddp-loss-into-a-host", 7, 10, "machine3"),  # 10%
+    ("ddp-slow-everywhere", 8, 10, ""),  # every card is limited to 300 Mbit/s
+    ("ddp-full-links-slow-card", 20, 26, "machine4"),  # what it sends is limited to 150 Mbit/s
+    ("ddp-full-links-lossy-pair", 8, 11, "machine2 machine3"),  # 10% each way
+    ("flink-slow-card", 11, 14, "machine1"),  # what it receives is limited to 30% of what it was
+    ("flink-loss-into-a-host", 22, 29, "machine2"),  # 20%
+]
+
+
+def hosts_in(verdict: Json) -> str:
+    return " ".join(sorted(verdict[field] for field in ("host", "from_host", "to_host") if field in verdict))
+
+
+@pytest.mark.parametrize(("name", "onset", "named", "place"), FAULTS)
+def test_the_place_is_named_and_no_other_network_is(name: str, onset: int, named: int, place: str) -> None:
+    verdicts = verdicts_of(name)[:-1]  # The recording stops within the last.
+    assert not any(verdict["kind"] in IN_NETWORK for verdict in verdicts[:onset])
+    assert {(verdict["kind"] in IN_NETWORK, hosts_in(verdict)) for verdict in verdicts[named:]} == {(True, place)}
+    assert verdicts[-1]["confirmed"] and not verdicts[-1]["restart_helps"]
+
+
+def test_a_host_that_acknowledges_late_for_lack_of_cpu_has_no_slow_network() -> None:
+    """From the ninth second, a rival takes three quarters of the core of machine2."""
+    verdicts = verdicts_of("ddp-rival")[:-1]
+    assert not any(verdict["kind"] in IN_NETWORK for verdict in verdicts)
+    assert (verdicts[-1]["kind"], verdicts[-1]["host"]) == ("slow_worker", "machine2")
