@@ -181,6 +181,11 @@ enum holdup_sign {
 HOLDUP_API void holdup_vital(holdup_job* job, uint32_t worker, uint32_t sign, uint64_t value);
 /* Where the worker's code is in the present slice, such as "JdbcSink.flush". */
 HOLDUP_API void holdup_frame(holdup_job* job, uint32_t worker, const char* frame);
+/* From now the worker is in planned work of this name, such as "checkpoint", or in none if the name is null or empty.
+ * It records its runs and waits as ever. A job that planned work holds up has not stopped, has no straggler and does
+ * not page, until the work outlasts `limit_ms`, or if that is 0 lasts far longer than it has before. Marks do not nest.
+ * Any thread may call this, and it takes a lock, so that a full ring cannot lose the work's end. */
+HOLDUP_API void holdup_planned(holdup_job* job, uint32_t worker, const char* name, uint64_t limit_ms);
 /* A sample of the worker's whole stack, innermost frame first, each with its file and line where they are known.
  * frames[own] is the innermost of the job's own code. `remote` is the address that it is blocked on, or null. Take
  * about one a slice, at instants that do not depend on the work. One that falls in a wait is ignored, unless that is
@@ -224,6 +229,7 @@ HOLDUP_API void holdup_lost_at(holdup_worker* worker, int64_t t, uint64_t events
 HOLDUP_API void holdup_end_at(holdup_worker* worker, int64_t t);
 HOLDUP_API void holdup_vital_at(holdup_job* job, uint32_t worker, int64_t t, uint32_t sign, uint64_t value);
 HOLDUP_API void holdup_frame_at(holdup_job* job, uint32_t worker, int64_t t, const char* frame);
+HOLDUP_API void holdup_planned_at(holdup_job* job, uint32_t worker, int64_t t, const char* name, uint64_t limit_ms);
 HOLDUP_API void holdup_stack_at(holdup_job* job, uint32_t worker, int64_t t, const char* const* frames, uint32_t count,
                                 uint32_t own, const char* remote);
 HOLDUP_API void holdup_relay_send_at(holdup_relay* relay, int64_t t, uint32_t from, uint32_t to, uint32_t ch,

@@ -151,6 +151,10 @@ class Job {
   std::int64_t now() const { return holdup_now(get()); }
   void vital(std::uint32_t number, holdup_sign sign, std::uint64_t value) { holdup_vital(get(), number, sign, value); }
   void frame(std::uint32_t number, const char* text) { holdup_frame(get(), number, text); }
+  // A null name ends the planned work.
+  void planned(std::uint32_t number, const char* name, std::uint64_t limit_ms = 0) {
+    holdup_planned(get(), number, name, limit_ms);
+  }
   void stack(std::uint32_t number, const char* const* frames, std::uint32_t count, std::uint32_t own = 0,
              const char* remote = nullptr) {
     holdup_stack(get(), number, frames, count, own, remote);

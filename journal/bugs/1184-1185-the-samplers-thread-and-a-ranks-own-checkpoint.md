@@ -17,3 +17,5 @@ The find lay unfixed for an hour, because each of us took it for another's. It c
 
 Rank 0 pickles its weights to slow storage after each epoch, and the job pages. That time is `script code`, which the other ranks run too, so the finding accuses rank 0, and `follow_recess` makes no habit of a finding that accuses a worker.
 With `torch.save` it is the `checkpoint` operator, and passes. No fix was tried. `OpenBug.ARanksOwnCheckpoint*` expects it to fail. A habit that may accuse a worker would also excuse a machine that stalls punctually.
+
+A script can now [mark such a save as planned work](../planned-work.md), which mends it. An unmarked one is as above.

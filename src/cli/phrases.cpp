@@ -110,6 +110,7 @@ std::string health_of(const Json& report) {
     return health.contains(name) && state != "stopped" ? format(health[name]) : "";
   };
   return state + (health.value("keeps_up", false) ? ", but keeping up" : "") +
+         (health.contains("planned") ? ", in planned work" : "") +
          optional(": ", joined({optional("throughput ", ratio("throughput", format_percent), " of usual"),
                                 optional("latency ", ratio("latency", format_times), " usual"),
                                 since_output >= kSecond ? "no output for " + format_duration(since_output) : ""}));

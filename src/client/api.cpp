@@ -243,6 +243,10 @@ void holdup_frame(holdup_job* job, uint32_t worker, const char* frame) {
   holdup_frame_at(job, worker, holdup_now(job), frame);
 }
 
+void holdup_planned(holdup_job* job, uint32_t worker, const char* name, uint64_t limit_ms) {
+  holdup_planned_at(job, worker, holdup_now(job), name, limit_ms);
+}
+
 void holdup_stack(holdup_job* job, uint32_t worker, const char* const* frames, uint32_t count, uint32_t own,
                   const char* remote) {
   holdup_stack_at(job, worker, holdup_now(job), frames, count, own, remote);
@@ -337,6 +341,15 @@ void holdup_frame_at(holdup_job* job, uint32_t worker, int64_t t, const char* fr
   if (frame == nullptr) return;
   with_job(job, [&](Job& open) {
     return open.roster().tell(worker, {t, {.frame = holdup::segment::clean_name(frame)}});
+  });
+}
+
+void holdup_planned_at(holdup_job* job, uint32_t worker, int64_t t, const char* name, uint64_t limit_ms) {
+  with_job(job, [&](Job& open) {
+    const auto limit = static_cast<int64_t>(std::min<uint64_t>(limit_ms, holdup::segment::kLongestPlannedMs));
+    const holdup::segment::PlannedMark mark{holdup::segment::clean_name(name == nullptr ? "" : name),
+                                            limit * holdup::kMillisecond};
+    return open.roster().tell(worker, {t, {.planned = {mark}}});
   });
 }
 

@@ -107,7 +107,7 @@ struct Cutter::Impl {
     filling.clear();
     open_in(state);
     start = slice_start(++open.header.slice);
-    open.vitals = {.backlog = open.vitals.backlog};
+    open.vitals = {.backlog = open.vitals.backlog, .planned = carried_over(open.vitals.planned)};
     if (const auto early = later_vitals.extract(open.header.slice)) open.vitals.add(early.mapped());
     sink(std::move(blob));
   }
@@ -149,12 +149,11 @@ Cutter::Added Cutter::add_ordinary(std::span<const PackedEvent> events, const Re
   return added;
 }
 
-void Cutter::add_vitals(Nanos time, const Vitals& vitals) {
-  Vitals& sum = time < impl_->start + kSliceLength ? impl_->open.vitals : impl_->later_vitals[slice_at(time)];
-  const std::size_t stamped = sum.samples.stacks.size();
-  sum.add(vitals);
-  for (Stack& stack : std::span(sum.samples.stacks).subspan(stamped))
-    stack.offset_ns = std::max(time, impl_->start) % kSliceLength;
+void Cutter::add_vitals(Nanos time, Vitals vitals) {
+  const auto offset = static_cast<std::uint32_t>(std::max(time, impl_->start) % kSliceLength);
+  for (Stack& stack : vitals.samples.stacks) stack.offset_ns = offset;
+  for (PlannedMark& mark : vitals.planned) mark.offset_ns = offset;
+  (time < impl_->start + kSliceLength ? impl_->open.vitals : impl_->later_vitals[slice_at(time)]).add(vitals);
 }
 
 void Cutter::move_by(SliceId slices) {

@@ -45,7 +45,7 @@ class Cutter {
   void advance(Nanos time);
   // Adds to the vital signs of the slice that holds `time`, or of the open one if that is later. It cuts nothing. A
   // backlog is repeated in every later segment, until there is another.
-  void add_vitals(Nanos time, const Vitals& vitals);
+  void add_vitals(Nanos time, Vitals vitals);
   // As if all that it has been given had been so many slices later.
   void move_by(SliceId slices);
   // It applies from the open slice on.

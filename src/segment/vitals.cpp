@@ -15,6 +15,7 @@ void Vitals::add(const Vitals& later) {
   }
   if (!later.frame.empty()) frame = later.frame;
   samples.add(later.samples);
+  for (const PlannedMark& mark : later.planned) add_mark(planned, mark);
   if (later.transfers.empty()) return;
   transfers.insert(transfers.end(), later.transfers.begin(), later.transfers.end());
   keep_worst(transfers);

@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "segment/planned.hpp"
 #include "segment/samples.hpp"
 #include "segment/transfers.hpp"
 
@@ -51,8 +52,9 @@ struct Vitals {
   Samples samples;    // they have a section of their own
   // So have these, which are its process's. One worker of the process has them, in the last slice of each window.
   std::vector<Transfer> transfers;
+  std::vector<PlannedMark> planned;  // and these
 
-  // Amounts, samples and transfers are summed. The rest are replaced, if `later` has them.
+  // Amounts, samples and transfers are summed, and marks are appended. The rest are replaced, if `later` has them.
   void add(const Vitals& later);
   bool empty() const { return *this == Vitals(); }
   bool operator==(const Vitals&) const = default;

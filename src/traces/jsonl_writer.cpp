@@ -39,6 +39,9 @@ void write_told(fmt::appender out, Nanos time, const segment::Event& event) {
 }
 
 // Writes one generation's segments.
+// A time in the slice, and the fields of its line.
+using TimedFields = std::pair<std::uint32_t, std::string>;
+
 class SegmentWriter {
  public:
   explicit SegmentWriter(const ByteSink& sink) : sink_(sink) {}
@@ -71,7 +74,7 @@ class SegmentWriter {
     SliceId next = 0;
     segment::State state;  // its names are in `op` and `system`
     std::string op, system;
-    bool has_backlog = false;  // which a reader would repeat
+    bool has_backlog = false, is_in_planned_work = false;  // which a reader would repeat
     segment::Names names;
     segment::Clock clock;
   };
@@ -86,9 +89,11 @@ class SegmentWriter {
     if (run.number == 0) run.number = ++workers_[worker].numbered;
     run.state.op = segment_.opening.op;
     if (names_system(run.state.activity)) run.state.peer = segment_.opening.peer;
+    const std::vector<segment::PlannedMark>& marks = segment_.vitals.planned;
     if (run.is_open && run.next == segment_.header.slice && run.state == segment_.opening &&
         run.op == segment_.ops[run.state.op] && run.system == system_of(run.state) && run.names == segment_.names &&
-        (!run.has_backlog || segment_.vitals.backlog)) {
+        (!run.has_backlog || segment_.vitals.backlog) &&
+        (!run.is_in_planned_work || (!marks.empty() && marks.front().offset_ns == 0))) {
       select(worker, run);
     } else {
       cease(worker, run);
@@ -99,17 +104,19 @@ class SegmentWriter {
     write_vitals(start, worker);
     ops_.clear();
     for (const std::string& op : segment_.ops) ops_.push_back(quoted_json(op));
-    std::span<const segment::Stack> stacks = segment_.vitals.samples.stacks;
+    const std::vector<TimedFields> timed = timed_fields();
+    std::span<const TimedFields> left = timed;
     for (const segment::Event& event : segment_.events) {
-      write_stacks_before(event.offset_ns, stacks);
+      write_timed_before(event.offset_ns, left);
       const bool shares = &event != segment_.events.data() && shares_line(*(&event - 1), event);
       shares ? extend_line(start + event.offset_ns, event) : write_event(start + event.offset_ns, worker, event);
       apply(run.state, start + event.offset_ns, event);
     }
-    write_stacks_before(kSliceLength, stacks);
+    write_timed_before(kSliceLength, left);
     run.op = segment_.ops[run.state.op];
     run.system = system_of(run.state);
     run.has_backlog = segment_.vitals.backlog.has_value();
+    run.is_in_planned_work = !carried_over(marks).empty();
     run.next = segment_.header.slice + 1;
     run.is_open = !segment_.header.final;
   }
@@ -132,10 +139,20 @@ class SegmentWriter {
     for (const segment::KeyCounts& counts : vitals.samples.keys) write_sample(0, key_fields(counts));
   }
 
-  // A stack has its place among the events, since that gives it its operator.
-  void write_stacks_before(std::uint32_t offset_ns, std::span<const segment::Stack>& left) {
-    for (; !left.empty() && left.front().offset_ns < offset_ns; left = left.subspan(1))
-      write_sample(left.front().offset_ns, stack_fields(left.front()));
+  // A stack has its place among the events, since that gives it its operator. So has a mark of planned work.
+  std::vector<TimedFields> timed_fields() const {
+    std::vector<TimedFields> timed;
+    for (const segment::Stack& stack : segment_.vitals.samples.stacks)
+      timed.emplace_back(stack.offset_ns, stack_fields(stack));
+    for (const segment::PlannedMark& mark : segment_.vitals.planned)
+      timed.emplace_back(mark.offset_ns, mark_fields(mark));
+    std::ranges::stable_sort(timed, {}, &TimedFields::first);
+    return timed;
+  }
+
+  void write_timed_before(std::uint32_t offset_ns, std::span<const TimedFields>& left) {
+    for (; !left.empty() && left.front().first < offset_ns; left = left.subspan(1))
+      write_sample(left.front().first, left.front().second);
   }
 
   void write_sample(std::uint32_t offset_ns, std::string_view fields) {

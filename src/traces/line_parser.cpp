@@ -217,6 +217,7 @@ class Parser {
     for (const auto [key, value] : object) {
       if (value.is_null()) continue;
       if (key == "frame") add_text(std::string(string_in(key, value)), kOneFrame);
+      if (key == "planned") add_text(packed_mark(simdjson::minify(object)), kPackedMark);
       if (key == "transfers") add_text(packed_transfers(simdjson::minify(object)), kPackedTransfers);
       const auto* const sign = std::ranges::find(segment::kSigns, key, &segment::SignField::name);
       if (sign == segment::kSigns.end()) continue;

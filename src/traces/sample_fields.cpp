@@ -107,6 +107,22 @@ std::vector<segment::Transfer> unpack_transfers(std::string_view packed) {
   return segment::read_transfers(in);
 }
 
+std::string packed_mark(std::string_view line) {
+  const Fields fields = Fields::parse(line, nullptr, false);
+  const auto count = [&](const char* name, std::uint64_t most) {
+    return sample_field(fields, name).is_null() ? 0 : sample_count(fields, name, most);
+  };
+  segment::Writer out;
+  write_marks(out, {{sample_text(fields, "planned"), count("limit_ms", segment::kLongestPlannedMs) * kMillisecond,
+                     count("elapsed_ns", segment::kLongestPlanned)}});
+  return std::string(out.view());
+}
+
+std::vector<segment::PlannedMark> unpack_mark(std::string_view packed) {
+  segment::Reader in(packed);
+  return segment::read_marks(in);
+}
+
 std::string stack_fields(const segment::Stack& stack) {
   std::vector<std::string> frames;
   stack.for_each_frame([&](std::string_view frame) { frames.push_back(quoted_json(frame)); });
@@ -123,6 +139,11 @@ std::string key_fields(const segment::KeyCounts& counts) {
         fmt::format(R"({{{}"records":{}}})", text.empty() ? "" : R"("key":)" + quoted_json(text) + ",", count));
   return fmt::format(R"(,"keys":{{"op":{},"records":{},"heavy":[{}]}})", quoted_json(counts.op), counts.records,
                      fmt::join(heavy, ","));
+}
+
+std::string mark_fields(const segment::PlannedMark& mark) {
+  return fmt::format(R"(,"planned":{},"limit_ms":{},"elapsed_ns":{})", quoted_json(mark.name),
+                     mark.limit / kMillisecond, mark.elapsed);
 }
 
 std::string transfer_fields(const std::vector<segment::Transfer>& transfers) {

@@ -1,9 +1,10 @@
-// Stacks, keys and transfers as fields of a `vitals` line.
+// Stacks, keys, transfers and planned work as fields of a `vitals` line.
 #pragma once
 
 #include <string>
 #include <string_view>
 
+#include "segment/planned.hpp"
 #include "segment/samples.hpp"
 #include "segment/transfers.hpp"
 
@@ -15,10 +16,14 @@ segment::Samples unpack_samples(std::string_view packed);
 // Likewise its transfers.
 std::string packed_transfers(std::string_view line);
 std::vector<segment::Transfer> unpack_transfers(std::string_view packed);
+// And its mark of planned work.
+std::string packed_mark(std::string_view line);
+std::vector<segment::PlannedMark> unpack_mark(std::string_view packed);
 
 // Each field comes after a comma.
 std::string stack_fields(const segment::Stack& stack);
 std::string key_fields(const segment::KeyCounts& counts);
+std::string mark_fields(const segment::PlannedMark& mark);
 std::string transfer_fields(const std::vector<segment::Transfer>& transfers);
 
 }  // namespace holdup::traces

@@ -24,7 +24,7 @@ struct Event {
 // Vital signs, each a `label` and a `value`.
 inline constexpr auto kSign = static_cast<segment::Kind>(12);   // its number, and its amount
 inline constexpr auto kFrame = static_cast<segment::Kind>(13);  // the number of a text in the trace, and a FrameText
-enum FrameText : std::uint8_t { kOneFrame, kPackedSamples, kPackedTransfers };
+enum FrameText : std::uint8_t { kOneFrame, kPackedSamples, kPackedTransfers, kPackedMark };
 static_assert(static_cast<std::size_t>(kSign) == segment::kKinds, "the kinds before it are a segment's");
 constexpr bool is_vital(segment::Kind kind) { return kind == kSign || kind == kFrame; }
 // Two more kinds, which say how to cut segments and are not stored in them.

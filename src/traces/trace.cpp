@@ -54,6 +54,7 @@ segment::Vitals Trace::vitals_in(const Event& frame) const {
   const std::string& text = *frames_[frame.label];
   if (frame.value == kPackedSamples) return {.samples = unpack_samples(text)};
   if (frame.value == kPackedTransfers) return {.transfers = unpack_transfers(text)};
+  if (frame.value == kPackedMark) return {.planned = unpack_mark(text)};
   return {.frame = text};
 }
 

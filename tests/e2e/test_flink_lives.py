@@ -213,6 +213,13 @@ def test_records_that_were_in_flight_are_work_and_not_part_of_the_restore(cluste
         work = wait_for(first_work, "records", 90)
         assert [e["op"] for e in work if e["ev"] == "run"][-1] == "weigh -> Sink: Writer"
         assert "recv" not in {e["ev"] for e in work}, "it got through the records in flight, and none was counted"
+        marks = [e["planned"] for e in work if e.get("elapsed_ns") == 0]
+        assert marks[-1] == "", "the restore is planned work only until the records in flight are taken"
+
+        def planned() -> set[str]:
+            return {e["planned"] for e in events_since(cluster, failed, tmp_path / "trace.jsonl") if "planned" in e}
+
+        wait_for(lambda: planned() == {"restore", "checkpoint", ""}, "a restore and a checkpoint as planned work", 90)
 
 
 def test_a_wait_in_a_chain_is_for_the_system_of_the_operator_that_waits(

@@ -63,6 +63,7 @@ def test_every_kind_of_event_arrives_as_it_was_given(shared_cluster: Cluster, tm
         {"backlog": 10},
         {"input_ms": 77},
         {"frame": "Sink.flush"},
+        {"planned": "savepoint", "limit_ms": 1500},
         *({"ev": "output", "t": t, "input_t": t - 10**9} for t in start),
     ]
     assert [fields for fields in wanted if not any(fields.items() <= event.items() for event in events)] == []

@@ -99,3 +99,11 @@ def test_a_large_partition_is_named_though_the_throughput_hardly_shows_it() -> N
     verdicts = verdicts_of("spark-hot-key-after-straggler")
     assert {(verdict["kind"], verdict.get("partition")) for verdict in verdicts[22:]} == {("skew", 1)}
     assert not any(verdict.get("restart_helps") for verdict in verdicts[22:])
+
+
+def test_planned_work_is_neither_a_stop_nor_a_straggler_from_its_first_time() -> None:
+    """DDP on three hosts. All ranks evaluate for 8 s, and later rank 0 saves for 3 s and uploads for 4 s."""
+    reports = reports_of("ddp-planned-work")[:-1]
+    assert {(report["health"]["state"], report["verdict"]["kind"]) for report in reports} == {("fine", "none")}
+    named = [report["health"].get("planned", {}).get("name") for report in reports]
+    assert (named[15], named[25], named[34], named[50]) == ("evaluation", None, "checkpoint", "upload")

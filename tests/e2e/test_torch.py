@@ -85,6 +85,17 @@ def test_a_compiled_step_is_an_output_like_any_other(shared_cluster: Cluster) ->
     assert [event.get("records") for event in events if event["ev"] == "output"] == [5] * 12
 
 
+def test_saves_evaluations_and_the_scripts_own_blocks_are_planned_work(shared_cluster: Cluster, tmp_path: Path) -> None:
+    arguments = [*on_loopback(1), *ADAPTER, ROOT / "tests/data/torch/planned_work.py"]
+    Torchrun(arguments, recording("planned", shared_cluster.address)).finish()
+    all_events(shared_cluster, "planned", 1)
+    trace = tmp_path / "trace.jsonl"
+    assert shared_cluster.run("export", "--job", "planned", "--format", "jsonl", "--out", trace).returncode == 0
+    lines = map(json.loads, trace.read_text().splitlines())
+    marks = [(line["planned"], line["limit_ms"]) for line in lines if line.get("elapsed_ns") == 0]
+    assert marks == [("checkpoint", 0), ("", 0), ("evaluation", 0), ("", 0), ("upload", 90_000), ("", 0)]
+
+
 def test_the_work_of_a_step_grows_no_faster_than_the_number_of_optimizers(shared_cluster: Cluster) -> None:
     arguments = [*on_loopback(1), *ADAPTER, ROOT / "tests/data/torch/optimizer_per_weight.py"]
     output, _ = Torchrun(arguments, recording("per-weight", shared_cluster.address), stdout=subprocess.PIPE).finish()

@@ -22,9 +22,9 @@ class Device:
         torch.cuda.Event = lambda enable_timing: Event(self)
         torch.cuda.is_current_stream_capturing = lambda: False
         self.worker = mock.Mock()
-        job: Any = SimpleNamespace(now=lambda: self.now, op=str)
+        job: Any = SimpleNamespace(now=lambda: self.now, op=str, planned=mock.Mock())
         stream = SimpleNamespace(device_index=0, cuda_stream=torch._C._cuda_getCurrentRawStream(0))
-        self._clock = importlib.import_module("holdup.torch._device").DeviceClock(Timeline(job, self.worker), stream)
+        self._clock = importlib.import_module("holdup.torch._device").DeviceClock(Timeline(job, self.worker, 0), stream)
 
     def record(self, step: object, *arguments: object, kernel_ms: int = 0) -> None:
         self._clock.record(step, arguments)

@@ -91,6 +91,31 @@ TEST(TraceVitals, TransfersAddUpByAddressAndSurviveAnExport) {
   expect_survives_an_export(text);
 }
 
+TEST(TraceVitals, PlannedWorkLastsUntilItsNextMarkAndSurvivesAnExport) {
+  const std::string text = line_at(0, R"("ev":"run","op":"train")") +
+                           line_at(60, R"("ev":"vitals","planned":"save \"all\"","limit_ms":900)") +
+                           line_at(150, R"("ev":"run","op":"write")") + line_at(230, R"("ev":"vitals","planned":"")") +
+                           line_at(420, R"("ev":"end")");
+  const auto segments = segments_of(text);
+  using Marks = std::vector<segment::PlannedMark>;
+  constexpr Nanos kLimit = 900 * kMillisecond;
+  EXPECT_EQ(segments.at(0).vitals.planned, (Marks{{"save \"all\"", kLimit, 0, 60 * kMillisecond}}));
+  EXPECT_EQ(segments.at(2).vitals.planned,
+            (Marks{{"save \"all\"", kLimit, 140 * kMillisecond}, {.offset_ns = 30 * kMillisecond}}));
+  EXPECT_EQ(segments.at(3).vitals.planned, Marks());
+  expect_survives_an_export(text);
+}
+
+TEST(TraceVitals, MoreMarksThanASliceHoldsKeepTheLast) {
+  std::string text = line_at(0, R"("ev":"run","op":"train")");
+  for (Nanos ms = 0; ms < 90; ++ms)
+    text += line_at(ms, fmt::format(R"("ev":"vitals","planned":"{}")", ms % 2 == 0 ? "save" : ""));
+  text += line_at(220, R"("ev":"end")");
+  EXPECT_EQ(segments_of(text).at(0).vitals.planned.size(), segment::kMaxPlannedMarks);
+  EXPECT_TRUE(segments_of(text).at(1).vitals.planned.empty());
+  expect_survives_an_export(text);
+}
+
 TEST(TraceVitals, OpenTheSampleOfVersion2) {
   const auto segments = segments_of(data_file("formats/version-2-export.jsonl"));
   ASSERT_EQ(segments.size(), 3);
@@ -113,6 +138,8 @@ TEST(TraceVitals, MistakesAreNamed) {
   refuses(R"("ev":"vitals","transfers":[{"from":"a"}])", R"("to" must be an address)");
   refuses(R"("ev":"vitals","transfers":[{"from":"a","to":"b","bytes":-1}])", R"("bytes" must be a whole number)");
   refuses(R"("ev":"backlog")", R"("records" is missing)");
+  refuses(R"("ev":"vitals","planned":true)", R"("planned" must be a string)");
+  refuses(R"("ev":"vitals","planned":"save","limit_ms":-1)", R"("limit_ms" must be a whole number)");
   refuses(R"("ev":"wait","for":3)", "must be a string");
   refuses(R"("ev":"wait","for":"db","on":1)", "on no worker");
 }

@@ -140,6 +140,11 @@ NATIVE(void, frame, jlong job, jint number, jlong t, jbyteArray text) {
   const char* frame = TEXT(text);
   t == holdup_Native_NOW ? holdup_frame(JOB, number, frame) : holdup_frame_at(JOB, number, t, frame);
 }
+NATIVE(void, planned, jlong job, jint number, jlong t, jbyteArray text, jlong limit_ms) {
+  const char* name = TEXT(text);
+  t == holdup_Native_NOW ? holdup_planned(JOB, number, name, limit_ms)
+                         : holdup_planned_at(JOB, number, t, name, limit_ms);
+}
 NATIVE(void, tellStack, jlong job, jint number, jlong t, jbyteArray packed, jint own, jbyteArray remote) {
   const jsize size = (*env)->GetArrayLength(env, packed);
   jbyte* bytes = (*env)->GetByteArrayElements(env, packed, NULL);

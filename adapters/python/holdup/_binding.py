@@ -7,6 +7,7 @@ import ctypes
 import enum
 import errno
 import functools
+import math
 import os
 import signal
 import sys
@@ -25,6 +26,7 @@ _UNTOLD = -1
 _NO_THREAD = -1
 _NEXT_SEQ = 2**64 - 1
 _ENDLESS_ROOM = 2**32 - 1
+_LONGEST_LIMIT_MS = 2**63
 _FLUSH_S = 2
 _LONGEST_FLUSH_MS = 2**32 - 1
 
@@ -504,6 +506,16 @@ class Job:
             self._c.holdup_frame(self._handle, worker, _text(text))
         else:
             self._c.holdup_frame_at(self._handle, worker, at, _text(text))
+
+    def planned(self, worker: int, name: str | None, limit_s: float = 0, *, at: int | None = None) -> None:
+        """From now the worker is in planned work of this name, or in none. That is no fault until it outlasts
+        `limit_s`, or if that is 0 lasts far longer than it has before.
+        """
+        limit_ms = math.ceil(min(limit_s * 1000, _LONGEST_LIMIT_MS)) if limit_s > 0 else 0
+        if at is None:
+            self._c.holdup_planned(self._handle, worker, _text(name), limit_ms)
+        else:
+            self._c.holdup_planned_at(self._handle, worker, at, _text(name), limit_ms)
 
     def stack(
         self, worker: int, frames: Sequence[str], own: int = 0, remote: str = "", *, at: int | None = None

@@ -51,6 +51,7 @@ _TIMED: dict[str, tuple[_Types, _Types]] = {
     "end": ([c_void_p], []),
     "vital": ([c_void_p, c_uint32], [c_uint32, c_uint64]),
     "frame": ([c_void_p, c_uint32], [c_char_p]),
+    "planned": ([c_void_p, c_uint32], [c_char_p, c_uint64]),
     "stack": ([c_void_p, c_uint32], [c_void_p, c_uint32, c_uint32, c_char_p]),
     "relay_send": ([c_void_p], [c_uint32, c_uint32, c_uint32, c_uint64]),
 }

@@ -127,6 +127,7 @@ Verdict::Health health_of(const Case& now, const Verdict& verdict) {
   using enum Verdict::Health;
   const Symptom& symptom = verdict.symptom;
   const HarmPast& harm = verdict.next.harm;
+  if (verdict.planned && verdict.findings.empty()) return now.is_blind() || harm.holds ? unknown : fine;
   if (verdict.findings.empty()) {
     if (now.is_blind() || verdict.next.climb.is_in_doubt()) return unknown;
     if ((harm.holds && symptom.is_slower()) || (is_grossly_slower(now, symptom) && !symptom.in_doubt))

@@ -1,5 +1,6 @@
 #include "analysis/judge/incident.hpp"
 
+#include "analysis/judge/planned_work.hpp"
 #include "analysis/judge/recess.hpp"
 
 namespace holdup::analysis {
@@ -62,7 +63,7 @@ void follow_pace(const Case& now, const Verdict& verdict, Incident& incident) {
 
 void follow_incident(const Case& now, Verdict& verdict) {
   Incident& incident = verdict.next.incident;
-  allow_for_recess(now, verdict);
+  if (!allow_for_planned_work(now, verdict)) allow_for_recess(now, verdict);
   if (verdict.findings.empty()) {
     if (incident.began != 0 && ++incident.calm > kIncidentGap) incident = {};
     return;

@@ -13,6 +13,7 @@
 #include "analysis/judge/measures/flow_past.hpp"
 #include "analysis/judge/packed_map.hpp"
 #include "analysis/judge/parameters.hpp"
+#include "analysis/judge/planned_past.hpp"
 #include "analysis/judge/sample_past.hpp"
 #include "analysis/judge/stall_past.hpp"
 #include "analysis/judge/tcp_past.hpp"
@@ -392,6 +393,7 @@ struct Past {
   Recess lull;  // in its input
   FlowPast flow;
   TcpPast tcp;
+  PlannedPast planned;
   Retired retired;
 
   MSGPACK_DEFINE(age, lessons, stopped, harmed, kept_up, retired, usual_step, path_step, unlisted_busy, unlisted_link,
@@ -399,7 +401,7 @@ struct Past {
                  noise, pauses, root, incident, restarts, since_restart, lost, failure, usual_read, climb, input_fell,
                  uploads, usual_crowding, retired, spells, since_spell, retired, recess, since_end, failed_for,
                  event_time, leftover, failed, work, stall, claims, unclaimed, harm, usual_workers, to_accept, elastic,
-                 supply, passed, samples, waves, chores, deaths, lull, flow, tcp)
+                 supply, passed, samples, waves, chores, deaths, lull, flow, tcp, planned)
 };
 
 // After a break, nothing that was going on still is.

@@ -52,11 +52,6 @@ void end_recess(const Case& now, Recess& recess, int longest = 0) {
   recess.so_far = 0;
 }
 
-// Vital signs show that the workers were kept from running, which no program intends.
-bool is_imposed(const Finding& finding) {
-  return finding.certain && (finding.cause == Cause::paused || finding.cause == Cause::garbage_collection);
-}
-
 // The job has stopped for a whole stage that is no part of its ordinary work.
 bool may_be_a_chore(const Case& now, const Verdict& verdict) {
   if (verdict.findings.empty() || !verdict.symptom.stopped || verdict.falls_behind || now.carries_a_fault() ||
@@ -195,15 +190,6 @@ void take_interlude(const Case& now, const Recess& recess, const std::string& op
   verdict.fading = false;
 }
 
-// The fault that was the verdict when the interlude began.
-const Finding* find_hidden_fault(const Past& next) {
-  const Incident& incident = next.incident;
-  const auto track = std::ranges::find_if(
-      next.tracks, [&](const Track& one) { return one.accused && one.finding().overlaps(incident.finding); });
-  const bool goes_on = incident.goes_on() && !incident.standing && !incident.faded && track != next.tracks.end();
-  return goes_on ? &track->finding() : nullptr;
-}
-
 // Results are far later than usual, or something else than the input has stopped the job.
 bool is_more_than_a_lull(const Case& now, const Verdict& verdict) {
   const bool has_one_source = std::ranges::count_if(now.members, &Member::source) == 1;
@@ -294,6 +280,18 @@ Recess& choose_recess(const Case& now, Verdict& verdict) {
 }
 
 }  // namespace
+
+bool is_imposed(const Finding& finding) {
+  return finding.certain && (finding.cause == Cause::paused || finding.cause == Cause::garbage_collection);
+}
+
+const Finding* find_hidden_fault(const Past& next) {
+  const Incident& incident = next.incident;
+  const auto track = std::ranges::find_if(
+      next.tracks, [&](const Track& one) { return one.accused && one.finding().overlaps(incident.finding); });
+  const bool goes_on = incident.goes_on() && !incident.standing && !incident.faded && track != next.tracks.end();
+  return goes_on ? &track->finding() : nullptr;
+}
 
 void allow_for_recess(const Case& now, Verdict& verdict) {
   if (follow_lull(now, verdict)) return take_lull(now, verdict);

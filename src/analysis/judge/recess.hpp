@@ -15,4 +15,9 @@ namespace holdup::analysis {
 // Sets `in_recess` and `in_interlude`, and makes the finding for a habitual recess a standing one.
 void allow_for_recess(const Case& now, Verdict& verdict);
 
+// Vital signs show that the workers were kept from running, which no program intends.
+bool is_imposed(const Finding& finding);
+// The fault that was the verdict when the interlude began, or null.
+const Finding* find_hidden_fault(const Past& next);
+
 }  // namespace holdup::analysis

@@ -17,6 +17,7 @@
 //   restarts         whether the job keeps starting again
 //   lag              input that piles up
 //   checkpoints      those that fail, or are not stored
+//   planned_work     whether the job has said that it stops on purpose
 //   recess           whether a stop is its habit
 //   lull             whether it is only given little to do
 //   incident         whether it is the fault that it was
@@ -59,6 +60,7 @@ struct Verdict {
   bool catches_up = false;        // its harm is the backlog that a fault has left, so there is nothing to find
   bool abstained = false;
   std::int64_t failed_checkpoints = 0;  // in a row
+  std::optional<PlannedUse> planned;    // the planned work that holds the job up, as an interlude
   Past next;
 
   // The finding is a fault that the job had when its interlude began.

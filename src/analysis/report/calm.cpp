@@ -157,6 +157,14 @@ Words describe_calm(const Case& now, const Verdict& verdict) {
       missing > 0 ? fmt::format(" Events are lacking from {}, so this may not be the whole story.", lacking) : "";
   if (std::ranges::none_of(now.members, &Member::is_alive))
     return {"No worker is running." + caveat, "There is nothing to fix."};
+  if (const std::optional<PlannedUse>& work = verdict.planned) {
+    return {
+        fmt::format("The job is held up by work that it has marked as planned: {}, for {}{}. Its speed is not judged "
+                    "meanwhile.{}",
+                    work->name, duration(work->elapsed),
+                    work->limit > 0 ? fmt::format(" of the {} that it may take", duration(work->limit)) : "", caveat),
+        "Let it finish."};
+  }
   if (verdict.next.elastic.idle)
     return {"The job is idle: it has been scaled down, and no worker has anything to do.", "Leave it as it is."};
   if (verdict.catches_up) {

@@ -140,6 +140,8 @@ Json health_json(const Verdict& verdict) {
   put_unless_empty(health, "keeps_up", verdict.keeps_up);
   if (verdict.failed_checkpoints > 0) health["failed_checkpoints"] = verdict.failed_checkpoints;
   put_unless_empty(health, "may_be_routine", verdict.may_be_routine);
+  if (verdict.planned)
+    health["planned"] = {{"name", verdict.planned->name}, {"elapsed_ms", verdict.planned->elapsed / kMillisecond}};
   if (verdict.loss != Verdict::Loss::time)
     health["loss_of"] = verdict.loss == Verdict::Loss::input ? "input" : "latency";
   if (symptom.since_output) health["since_output_ms"] = *symptom.since_output / kMillisecond;

@@ -1,6 +1,7 @@
 #include "analysis/report/wording.hpp"
 
 #include "analysis/judge/phases.hpp"
+#include "analysis/judge/planned_work.hpp"
 #include "analysis/judge/scale.hpp"
 #include "analysis/report/teller.hpp"
 
@@ -15,6 +16,21 @@ Words tell_of_scale(const Verdict& verdict, const Finding& finding) {
   if (!is_only_scaled_down(verdict)) return {text, fmt::format("Give {} more workers.", stage)};
   return {text + " The events do not show whether that is still enough.",
           fmt::format("If it is, run `holdup accept`. If not, give {} more workers.", stage)};
+}
+
+Words tell_of_overrun(const Case& now, const Finding& finding) {
+  const Evidence& evidence = finding.evidence;
+  const std::string where = located(now, finding.witness.first);
+  return {
+      fmt::format("Planned work has overrun: {} has taken {}, against {}. It is {} {}{}.", finding.op,
+                  duration(evidence.value * kMillisecond),
+                  evidence.past > 0 ? fmt::format("at most {} before", duration(evidence.past * kMillisecond))
+                                    : fmt::format("the {} that it may take", duration(evidence.typical * kMillisecond)),
+                  finding.members > 1 ? "mostly on" : "on", where, place_in_code(finding)),
+      fmt::format(
+          "Find out what {} waits for, such as its storage. If the work has only grown, give it a longer limit.",
+          where),
+      "A restart would lose that work."};
 }
 
 Words tell(const Teller& teller, const Finding& finding, std::span<const Hop> chain) {
@@ -50,7 +66,9 @@ bool may_be_over(const Case& now, const Verdict& verdict, const Finding& finding
 
 Words describe(const Case& now, const Verdict& verdict, const Finding& finding, std::span<const Hop> chain) {
   const bool shrunk = finding.has_shrunk();
-  Words words = shrunk ? tell_of_scale(verdict, finding) : tell({now, verdict, finding}, finding, chain);
+  Words words = shrunk                ? tell_of_scale(verdict, finding)
+                : is_overrun(finding) ? tell_of_overrun(now, finding)
+                                      : tell({now, verdict, finding}, finding, chain);
   if (may_be_over(now, verdict, finding))
     return {"This may be over, since the latest window did not show it. " + words.text,
             "Wait for the next report before you act."};

@@ -35,6 +35,7 @@ class Totaller {
                             static_cast<std::uint32_t>(samples_.view().size())});
     number_ops(line, front.head.ops);
     add_names_and_signs(line.worker, front.head);
+    if (!line.summary.ended) add_planned(line.worker, front.head.vitals.planned);
     add_uses(line, front.totals.runs);
     add_told(line.worker, front.totals);
     add_outputs_and_waits(line.worker, front.totals);
@@ -68,6 +69,23 @@ class Totaller {
     for (const auto& [from, to, figures] :
          std::span(head.vitals.transfers).first(std::min(most, head.vitals.transfers.size())))
       survey_.sendings.push_back({worker, hash(from), hash(to), figures});
+  }
+
+  // Of several names, it keeps the one that goes on, or else the one that took longest.
+  void add_planned(WorkerId worker, std::span<const segment::PlannedMark> marks) {
+    std::map<std::string_view, PlannedUse> uses;
+    for (std::size_t i = 0; i < marks.size(); ++i) {
+      const auto& [name, limit, elapsed, offset] = marks[i];
+      const bool is_open = i + 1 == marks.size();
+      const Nanos time = (is_open ? kSliceLength : marks[i + 1].offset_ns) - offset;
+      if (!name.empty()) uses[name].add({.time = time, .elapsed = elapsed + time, .limit = limit, .is_open = is_open});
+    }
+    if (uses.empty()) return;
+    auto& [name, use] = *std::ranges::max_element(
+        uses, {}, [](const auto& entry) { return std::pair(entry.second.is_open, entry.second.time); });
+    use.worker = worker;
+    use.name = segment::clean_name(name.substr(0, kMaxNamesBytes / 3 / workers_));
+    survey_.planned.push_back(std::move(use));
   }
 
   void add_uses(const Timeline& line, std::span<const segment::RunTotals> runs) {

@@ -20,6 +20,7 @@ public final class EveryEvent {
     relay.sendAt(time, 1, 0, 5, 6);
     job.vitalAt(0, time, Sign.INPUT_MS, 77);
     job.frameAt(0, time, "Sink.flush");
+    job.plannedAt(0, time, "savepoint", 1500);
     if (start != 0) {
       worker.advance(start + 1);
       worker.endAt(start + 2);

@@ -153,6 +153,18 @@ public final class Job implements AutoCloseable {
     tell(() -> Native.frame(pointer, worker, time, Native.bytes(frame)));
   }
 
+  /**
+   * From now the worker is in planned work of this name, or in none if it is null. That is no fault until it outlasts
+   * `limitMs`, or if that is 0 lasts far longer than it has before. It takes a lock too.
+   */
+  public void planned(int worker, String name, long limitMs) {
+    plannedAt(worker, Native.NOW, name, limitMs);
+  }
+
+  public void plannedAt(int worker, long time, String name, long limitMs) {
+    tell(() -> Native.planned(pointer, worker, time, Native.bytes(name), Math.max(limitMs, 0)));
+  }
+
   /** A sample of the worker's whole stack. Take about one a slice. It takes a lock too. */
   public void stack(int worker, Stack stack) {
     stackAt(worker, Native.NOW, stack);

@@ -143,6 +143,8 @@ final class Native {
 
   static native void frame(long job, int number, long t, byte[] text);
 
+  static native void planned(long job, int number, long t, byte[] name, long limitMs);
+
   /** Each of the `frames` ends in a zero byte. */
   static native void tellStack(long job, int number, long t, byte[] frames, int own, byte[] remote);
 

@@ -60,7 +60,7 @@ class Lifecycle:
             return
         worker = self._job.worker(number, f"rank {number}")
         worker.set_thread(threading.main_thread().native_id or 0)
-        self._rank.clock = HostClock(Timeline(self._job, worker))
+        self._rank.clock = HostClock(Timeline(self._job, worker, number))
         self._rank.record(Timeline.begin, "set-up")
         self._watcher = Watcher(self._rank, self._job, number)
         self._stop_watching_collections = watch_collections(self._job)

@@ -17,13 +17,16 @@ from torch.utils.data import dataloader
 
 from holdup.torch import _device
 from holdup.torch._imports import after_import
+from holdup.torch._plans import Plans
 from holdup.torch._rank import Rank
 from holdup.torch._records import count_records, elements_of, is_tensor
 from holdup.torch._timeline import OTHER, Timeline
 from holdup.torch._updates import Updates
 
 LOADER, FORWARD, EVALUATION, BACKWARD = "data loader", "forward", "evaluation", "backward"
+CHECKPOINT = "checkpoint"
 _OF_THE_MODEL = (FORWARD, EVALUATION, BACKWARD, "optimizer")
+_OF_TRAINING = (FORWARD, BACKWARD, "optimizer", "CUDA graph")
 
 
 @dataclass
@@ -44,6 +47,8 @@ class Phases:
         self._batch = 0  # the records of the last forward pass
         self._step = 0  # and of all since the last output
         self._saw_forward = self._has_trained = False  # since the last output; the latter by a backward pass
+        self._trained_weight = 0  # the id of the first weight of the last module that ran with gradients
+        self._plans = Plans(rank)
         self._stage = _Stage()
         self._updates = Updates(rank)
         self._capturing: _Graph | None = None
@@ -63,10 +68,20 @@ class Phases:
         after_import("torch.distributed.checkpoint.state_dict_saver", watch_saver)
 
     def _watch_saving(self, owner: Any, name: str) -> None:
-        self._rank.watch(owner, name, lambda *_, **__: self._enter("checkpoint"), self._leave, is_phase=True)
+        self._rank.watch(owner, name, self._before_saving, self._after_saving, is_phase=True)
+
+    def _before_saving(self, *_: object, **__: object) -> bool:
+        self._plans.mark(CHECKPOINT)
+        return self._enter(CHECKPOINT)
+
+    def _after_saving(self, *_: object) -> None:
+        self._leave()
+        self._plans.mark(None)
 
     def _begin(self, phase: str, records: int = 0) -> None:
         self._phase = phase
+        if phase in _OF_TRAINING:
+            self._plans.note_training()
         self._rank.record(Timeline.begin, phase + self._stage.label if phase in _OF_THE_MODEL else phase, records)
 
     def _enter(self, phase: str) -> bool:
@@ -102,6 +117,9 @@ class Phases:
             self._batch = records
             self._step += records
             self._saw_forward = True
+            self._trained_weight = id(weight)
+        elif id(weight) == self._trained_weight:
+            self._plans.note_evaluation(EVALUATION)
         self._model = id(module)
         self._begin(phase, records)
         return True

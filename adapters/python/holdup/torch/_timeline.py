@@ -4,7 +4,7 @@ The rank is always in a phase, such as "forward", which a wait interrupts. PyTor
 block, and a wait that was none would send the critical path to a rank that held nobody up. So such a wait is *held*:
 it is recorded, with the time at which it began, only once it has outlasted its patience.
 
-Invariants: at most one wait is held; every method settles it before it records anything later; times never go back.
+Invariants: at most one wait is held; every method settles it before it records a later event; times never go back.
 """
 
 from __future__ import annotations
@@ -43,8 +43,9 @@ Step = Callable[..., None]  # a method of Timeline
 
 
 class Timeline:
-    def __init__(self, job: Job, worker: Worker) -> None:
+    def __init__(self, job: Job, worker: Worker, number: int) -> None:
         self.now = job.now
+        self._mark = functools.partial(job.planned, number)
         self.worker = worker
         self._op = functools.cache(job.op)
         self._phase = OTHER
@@ -91,6 +92,9 @@ class Timeline:
         self._release(t)
         self.worker.output(records, at=t)
         self.begin(t, OTHER)
+
+    def plan(self, t: int, name: str | None, limit_s: float) -> None:
+        self._mark(name, limit_s, at=t)
 
     def lose(self, t: int, events: int) -> None:
         self._release(t)

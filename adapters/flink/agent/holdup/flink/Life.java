@@ -40,6 +40,13 @@ final class Life {
     }
   }
 
+  /** Null ends the planned work. */
+  void planned(String name) {
+    if (worker.isOpen()) {
+      job.planned(number, name, 0);
+    }
+  }
+
   void stack(Stack stack) {
     if (worker.isOpen()) {
       job.stack(number, stack);

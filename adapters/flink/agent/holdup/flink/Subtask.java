@@ -80,6 +80,7 @@ public final class Subtask {
     vitals = new Vitals(life, assignment);
     keys = new Keys(worker, mainOp);
     worker.run(restoreOp);
+    life.planned("restore");
     session.sampler.watch(vitals);
   }
 
@@ -137,6 +138,7 @@ public final class Subtask {
     countedRecords = records.getCount();
     recordsAtOutput = countedRecords;
     state = State.RUNNING;
+    life.planned(null);
     vitals.running(!legacySource);
     if (legacySource) {
       worker.idle(mainOp);
@@ -315,6 +317,7 @@ public final class Subtask {
       finishRun(State.RUNNING);
       op = begins ? checkpointOp : mainOp;
       worker.run(op);
+      life.planned(begins ? "checkpoint" : null);
     }
   }
 
