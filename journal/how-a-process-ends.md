@@ -36,6 +36,8 @@ Ends in doubt stayed, as they are an explicit call, and Python's `finally: job.c
 - Stopping a whole Flink cluster at once paged in 3 runs of 3. TaskManagers lost their JobManager while they were themselves stopping, and the old revision of closed jobs had hidden that. The agent now asks whether its own JVM was told to stop.
 - CLI11 takes an argument in brackets for a list, so `holdup run` reads its command from the raw arguments.
 - My Flink test first killed one of two independent pipelines. The other ran on, the health stayed `unknown`, and nothing paged in 150 s, also with Flink's full failover. 0.5.0 does the same (0 harmed seconds after 75 s). That is no silence of the whole job, and it is open as 1350. The test now runs a job with a shuffle, as it was meant to show a job whose other tasks are cancelled.
+- A tester tried 31 endings, and found three kinds wrong. A container whose entry point is a shell that does not `exec` paged at its stop, as the launcher left before the job had withdrawn its promise; it now stays for that. `sh -c 'job | tee log'` hid a crash behind its status of 0, which now speaks only for the command's own process. A segmentation fault long after a survived SIGTERM was a stop; a fault now never is, and the signal counts for five minutes.
+- A test read a shell's signal mask while the shell had blocked all signals to start the reader. It now has the command read its own.
 
 ## What was run
 

@@ -106,7 +106,6 @@ These are open, the worst of each kind first.
 |---|---|
 | 343, 344, 348, 960, 963, 1002, 1003, 1064, 1121, 1195, 1197, 1242 | False all-clears or clean ends: small or gradual losses, an elastic job's lost sinks, 344's cut in SQL and its stop under high availability, mpi4py's `sys.exit` and `finally`, two forms of Flink's requests, and Dask keys that name a tenant. |
 | 331, 332, 334 to 337, 339 to 342, 345, 346, 519, 812, 964, 965, 967, 977, 1027, 1040, 1122, 1185, 1196 | Wrong or late answers, and pages for healthy jobs. Two of 96 traces miss the bar. 1185 is [fixed for work that is marked](../planned-work.md). No fix of 1122 or 1196 has been tried. |
-| 1193 | A process is listed without need if its hello comes after its stop. |
 | 1244 | Very short Dask tasks with keys of their own are slowed, which has no expected failure. |
 | 1120 | A closed standard stream looks open. |
 | 314, 319, 321 to 325, 327 to 330, 624, 628, 943 | Late reports and needless shedding. 322 to 325 and 327 to 329 have not been run again. 318 did not show. |

@@ -25,19 +25,30 @@ using Clock = std::chrono::steady_clock;
 // What happens within this of the command's end is part of that end: a SIGHUP or SIGINT, which a program may also
 // survive; the close of a job; and the exit of a process that the command has left behind.
 constexpr std::chrono::seconds kEndingTakes{30};
+constexpr std::chrono::minutes kSigtermTakes{5};
+// In this a handle states that it is released. The launcher stays so long, as a container's processes die with it.
+constexpr std::chrono::milliseconds kReleaseTakes{1700};
 constexpr std::size_t kMostGoneKept = 256;
+using client::kSignalled;
 
 // From the launcher.
 struct Note {
   int stop_signal = 0;  // or else the command has ended
   int status = 0;
+  pid_t command = 0;
 };
 
 struct Handle {
   Descriptor connection;
+  pid_t process = 0;
   std::optional<client::Account> account;
   Clock::time_point gone_at;
 };
+
+bool is_fault(int status) {
+  const int signal = status - kSignalled;
+  return signal == SIGSEGV || signal == SIGBUS || signal == SIGILL || signal == SIGFPE;
+}
 
 class Reporter {
  public:
@@ -46,18 +57,25 @@ class Reporter {
   void run() {
     while (!exit_) listen(-1);
     while (listen(0)) continue;
-    release_handles();
-    const Clock::time_point over = Clock::now() + kEndingTakes;
-    const std::string problem = tell_of_the_gone() + '\n';
+    const Clock::time_point ended = Clock::now();
+    if (exit_ != Exit::failure) release_handles();
+    std::string problem = tell_of_the_gone();
+    problem = std::max(problem, await_the_open(ended + kReleaseTakes)) + '\n';
     send(launcher_.number(), problem.data(), problem.size(), MSG_NOSIGNAL);
     // A command that succeeds may have started processes that are meant to outlive it.
-    while (exit_ != Exit::success && !open_.empty() && Clock::now() < over) {
-      listen(static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(over - Clock::now()).count()));
-      tell_of_the_gone();
-    }
+    if (exit_ != Exit::success) await_the_open(ended + kEndingTakes);
   }
 
  private:
+  std::string await_the_open(Clock::time_point until) {
+    std::string problem;
+    for (Clock::time_point now; !open_.empty() && (now = Clock::now()) < until;) {
+      listen(static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(until - now).count()));
+      problem = std::max(problem, tell_of_the_gone());
+    }
+    return problem;
+  }
+
   // Returns whether there was anything.
   bool listen(int timeout_ms) {
     std::vector<pollfd> all{{exit_ ? -1 : launcher_.number(), POLLIN}, {listener_.number(), POLLIN}};
@@ -78,7 +96,7 @@ class Reporter {
     ucred caller{};
     socklen_t size = sizeof caller;
     if (getsockopt(connection.number(), SOL_SOCKET, SO_PEERCRED, &caller, &size) == 0 && caller.uid == geteuid())
-      open_.push_back({std::move(connection)});
+      open_.push_back({std::move(connection), caller.pid});
   }
 
   // Returns whether it is still there.
@@ -90,7 +108,7 @@ class Reporter {
       return false;
     }
     if (size > 0) return true;
-    if (handle.account) gone_.push_back({Descriptor(), std::move(handle.account), Clock::now()});
+    if (handle.account) gone_.push_back({Descriptor(), handle.process, std::move(handle.account), Clock::now()});
     if (gone_.size() > kMostGoneKept + open_.size() && !exit_) gone_.pop_front();
     return false;
   }
@@ -100,14 +118,14 @@ class Reporter {
     Note note{.status = W_EXITCODE(0, SIGKILL)};
     recv(launcher_.number(), &note, sizeof note, 0);
     if (note.stop_signal == SIGTERM) {
-      stopping_until_ = Clock::time_point::max();
+      stopping_until_ = Clock::now() + kSigtermTakes;
       release_handles();  // a container is killed whole if it is slow to stop
     } else if (note.stop_signal != 0) {
       stopping_until_ = std::max(stopping_until_, Clock::now() + kEndingTakes);
-    } else if (Clock::now() < stopping_until_) {
-      exit_ = Exit::termination;
     } else {
-      exit_ = client::exit_with(WIFSIGNALED(note.status) ? 128 + WTERMSIG(note.status) : WEXITSTATUS(note.status));
+      command_ = note.command;
+      const int status = WIFSIGNALED(note.status) ? kSignalled + WTERMSIG(note.status) : WEXITSTATUS(note.status);
+      exit_ = Clock::now() < stopping_until_ && !is_fault(status) ? Exit::termination : client::exit_with(status);
     }
   }
 
@@ -121,7 +139,10 @@ class Reporter {
     std::vector<std::future<std::string>> tellings;
     for (Handle& handle : std::exchange(gone_, {})) {
       if (now - handle.gone_at > kEndingTakes) handle.account->lives.clear();
-      tellings.push_back(std::async(client::tell_of_exit, *handle.account, *exit_, now + kEndingTakes));
+      // A shell may succeed though a program that it ran has crashed.
+      const bool is_known = exit_ != Exit::success || handle.process == command_ || handle.account->is_closed;
+      tellings.push_back(
+          std::async(client::tell_of_exit, *handle.account, is_known ? *exit_ : Exit::none, now + kEndingTakes));
     }
     std::string problem;
     for (std::future<std::string>& telling : tellings) problem = std::max(problem, telling.get());
@@ -134,6 +155,7 @@ class Reporter {
   std::string packet_ = std::string(client::kMaxAccountBytes, '\0');
   Clock::time_point stopping_until_;
   std::optional<Exit> exit_;
+  pid_t command_ = 0;
 };
 
 // Whoever reads the command's output must not wait for this process.
@@ -175,8 +197,8 @@ void ExitReporter::note_stop_signal(int signal) const {
   send(line_.number(), &note, sizeof note, MSG_NOSIGNAL | MSG_DONTWAIT);
 }
 
-std::string ExitReporter::report(int status, std::chrono::milliseconds patience) const {
-  const exit_reporter::Note note{.status = status};
+std::string ExitReporter::report(pid_t command, int status, std::chrono::milliseconds patience) const {
+  const exit_reporter::Note note{.status = status, .command = command};
   send(line_.number(), &note, sizeof note, MSG_NOSIGNAL | MSG_DONTWAIT);
   pollfd answer{line_.number(), POLLIN};
   if (poll(&answer, 1, static_cast<int>(patience.count())) != 1) return "it has not answered yet";

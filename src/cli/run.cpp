@@ -14,7 +14,7 @@ namespace holdup::cli::run_command {
 namespace {
 
 constexpr std::chrono::seconds kReportPatience{2};
-constexpr int kCannotExecute = 126, kNotFound = 127, kSignalled = 128;  // as in a shell
+constexpr int kCannotExecute = 126, kNotFound = 127;  // as in a shell
 
 [[noreturn]] void execute(std::vector<std::string> words) {
   std::vector<char*> arguments(words.size() + 1);
@@ -79,7 +79,7 @@ int end_like(int status) {
   sigemptyset(&only);
   sigaddset(&only, number);
   sigprocmask(SIG_UNBLOCK, &only, nullptr);
-  return kSignalled + number;
+  return client::kSignalled + number;
 }
 
 void complain(const std::string& problem) {
@@ -107,7 +107,7 @@ int run(const std::vector<std::string>& words) {
       become_command();
     }
     const int status = await_exit(child, signals, reporter);
-    complain(reporter.report(status, kReportPatience));
+    complain(reporter.report(child, status, kReportPatience));
     return end_like(status);
   } catch (const Error& error) {  // the job matters more than the word of its end
     complain(error.what());

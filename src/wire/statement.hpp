@@ -12,7 +12,8 @@
 //   all
 //              the source's workers are listed, and the source leaves in the window of that time. The lives that ran
 //              have failed if it says `failed`, and otherwise they and those that had failed are terminated.
-//   refusal    A peer has turned the source away for its token or its protocol, so its silence is no failure.
+//   refusal    The source's silence shows no failure: a peer has turned it away for its token or its protocol, or its
+//              launcher declines to say how it ended.
 //
 // A watermark is sent only when every segment of its own and earlier windows is settled: acknowledged, refused or
 // dropped. So once a window's watermarks are in, nothing more is on its way. Losing a statement is always safe, as it

@@ -42,15 +42,17 @@ def next_line(process: subprocess.Popen[str]) -> str:
 
 
 def test_arguments_streams_and_signal_settings_are_the_commands_own() -> None:
-    script = 'printf "<%s>" "$@"; cat; grep -E "^Sig(Blk|Ign)" /proc/$$/status; ls /proc/$$/fd; echo warned >&2; exit 7'
-    command = ["sh", "-c", script, "sh", "", "[a,b]", "--", "-h", "--help", "%%", "{}", "~", "a b", "status", "++"]
+    script = 'printf "<%s>" "$@"; cat; ls /proc/self/fd; echo warned >&2; exit 7'
+    shows_signals = ["grep", "-E", "^Sig(Blk|Ign)", "/proc/self/status"]
+    shell = ["sh", "-c", script, "sh", "", "[a,b]", "--", "-h", "--help", "%%", "{}", "~", "a b", "status", "++"]
 
-    def outcome(launcher: list[str]) -> tuple[int, str, str]:
-        words = ["env", "--ignore-signal=HUP", "--block-signal=USR1", *launcher, *command]
+    def outcome(command: list[str]) -> tuple[int, str, str]:
+        words = ["env", "--ignore-signal=HUP", "--block-signal=USR1", *command]
         done = subprocess.run(words, input="input", capture_output=True, text=True, timeout=60)
         return done.returncode, done.stdout, done.stderr
 
-    assert outcome(HOLDUP_RUN) == outcome([])
+    for command in shell, shows_signals:
+        assert outcome([*HOLDUP_RUN, *command]) == outcome(command)
 
 
 @pytest.mark.parametrize("number", [*STOPS, signal.SIGSEGV, signal.SIGKILL])
@@ -139,6 +141,11 @@ ENDINGS = {
     "exits-with-no-goodbye": (ON_SIGUSR1("os._exit(0)"), signal.SIGUSR1, "none"),
     "fails-with-no-goodbye": (ON_SIGUSR1("os._exit(1)"), signal.SIGUSR1, "page"),
     "fails-after-its-close": (ON_SIGUSR1("job.close(), os._exit(1)"), signal.SIGUSR1, "page"),
+    "crashes-when-stopped": (
+        "signal.signal(15, lambda *_: os.kill(os.getpid(), signal.SIGSEGV))",
+        signal.SIGTERM,
+        "page",
+    ),
     "launcher-is-killed": ("", signal.SIGKILL, "page"),
     "has-a-child": ("os.fork() or (os.close(1), time.sleep(40), os._exit(0))", signal.SIGHUP, "none"),
 }
@@ -154,6 +161,15 @@ def test_an_end_that_only_the_launcher_knows(shared_cluster: Cluster, job: str) 
     if alert == "page":
         shared_cluster.wait_for_report(job, lambda report: report["missing"] and not report["events"])
     assert alert_for(shared_cluster, job) == alert
+
+
+def test_a_shell_that_succeeds_does_not_hide_a_crash(shared_cluster: Cluster) -> None:
+    command = [*HOLDUP_RUN, "sh", "-c", '"$@" | cat', "sh", *program("piped")]
+    with started(command, environment(shared_cluster), stdout=subprocess.PIPE) as process:
+        await_work(shared_cluster, "piped", 1)
+        os.kill(int(next_line(process)), signal.SIGKILL)
+        assert process.wait(60) == 0
+    assert alert_for(shared_cluster, "piped") == "warning"
 
 
 def test_a_stop_is_told_though_the_whole_group_is_then_killed(shared_cluster: Cluster) -> None:
@@ -199,6 +215,18 @@ def test_a_containers_stop_does_not_page(shared_cluster: Cluster, is_slow: bool)
         else:
             assert container.wait(60) == 128 + signal.SIGTERM
     assert alert_for(shared_cluster, job) == ("warning" if is_slow else "none")
+
+
+@needs_root
+@pytest.mark.soak
+def test_nor_does_it_if_a_shell_keeps_the_signal_from_the_job(shared_cluster: Cluster) -> None:
+    """The job has under 2 s to state that it is released."""
+    command = [*CONTAINER, *HOLDUP_RUN, "sh", "-c", '"$@"; exit', "sh", *program("wrapped")]
+    with started(command, environment(shared_cluster)) as container:
+        await_work(shared_cluster, "wrapped", 1)
+        os.kill(descendants(container.pid)[0], signal.SIGTERM)
+        container.wait(60)
+    assert alert_for(shared_cluster, "wrapped") == "warning"
 
 
 def test_a_clean_exit_while_the_peers_restart_does_not_page(cluster: Cluster) -> None:

@@ -12,7 +12,6 @@
 namespace holdup::client {
 namespace {
 
-constexpr int kSignalledStatus = 128;
 constexpr Nanos kTellAgainAfter = 100 * kMillisecond;
 
 std::vector<wire::Life> revised_lives(const Account& account, Exit exit) {
@@ -34,7 +33,7 @@ std::vector<wire::Statement> last_statements(const Account& account, Exit exit, 
   std::vector<wire::Statement> all;
   for (const wire::SourceId source : account.sources) {
     wire::Statement stop = common;
-    stop.kind = wire::Statement::Kind::stop;
+    stop.kind = exit == Exit::none ? wire::Statement::Kind::refusal : wire::Statement::Kind::stop;
     stop.source = source;
     stop.stopped_at = now;
     stop.failed = exit == Exit::failure;
@@ -75,7 +74,7 @@ wire::Task<> tell_through(wire::Runtime& runtime, wire::Address peer, const Acco
 }  // namespace
 
 Exit exit_with(int status) {
-  const int signal = status - kSignalledStatus;
+  const int signal = status - kSignalled;
   if (signal == SIGHUP || signal == SIGINT || signal == SIGTERM) return Exit::termination;
   return status == 0 ? Exit::success : Exit::failure;
 }

@@ -15,18 +15,21 @@ struct Account {
   wire::Statement identity;               // of its newest source
   std::vector<wire::SourceId> sources;    // that have not said goodbye
   std::vector<wire::Life> lives;          // once it is closed: the latest of each worker
+  bool is_closed = false;
 
-  bool operator==(const Account&) const = default;
-  MSGPACK_DEFINE(job, cluster, credentials, identity, sources, lives)
+  MSGPACK_DEFINE(job, cluster, credentials, identity, sources, lives, is_closed)
 };
 
 enum class Exit { none, success, failure, termination };  // the last is a stop on purpose
+
+inline constexpr int kSignalled = 128;  // a shell's status for a death by a signal is this plus the signal
 
 // How a process ended, from the status that it gave to `exit`. Those of a shell's for SIGHUP, SIGINT and SIGTERM are
 // stops.
 Exit exit_with(int status);
 
 // Says that the sources are gone. A failure takes back the ends among the lives, and a stop excuses their failures.
+// With `none` it says only that nobody will tell how they ended.
 // Returns why that could not be told by the deadline, or nothing.
 std::string tell_of_exit(const Account& account, Exit exit, std::chrono::steady_clock::time_point deadline);
 

@@ -273,6 +273,7 @@ void Job::after_round(Sources& sources) {
 
 void Job::leave_accounts() {
   Account last = account();
+  last.is_closed = true;
   last.lives = shipper_.last_lives(false);
   if (launcher_) launcher_.send(last);
   last.sources.clear();
