@@ -55,6 +55,7 @@ The faults were made with `tbf` and nftables on the drills' programs, on three c
 | | 10% loss at one executor | 0.8 | **none**, as the job shows no harm | |
 
 These are the recordings that the rules were made on, so they are no test at first contact. Cut to 22 s of past for the gate, the Flink loss is named only after 6 windows, because the job shows no harm until then.
+A build without this change fails the four kept DDP recordings that have a place. It passes the two Flink recordings, whose messages show their delays, so those only guard against a regression.
 
 ## What failed
 
@@ -72,7 +73,7 @@ TCP's figures do not acquit a link, because a sidecar or RDMA would make them lo
 | `Causes.PacketsThatAreLostInsideACollectiveAreTheNetworks`: the host with most retransmissions, and none if a rank lacks CPU | `TcpTrouble.LossIntoAHostIsItsOwnThoughOnlyTheOthersSendAgain`, `TcpTrouble.AcknowledgementsThatAReceiverHoldsBackAreNotItsNetworks`, `test_recorded_networks.py` |
 | `Engines.CollectivesThatEndLateAreASlowNetwork`: confirmed | the same, as a lead. The job is still `slower`, and pages |
 
-No shared trace that passed fails. The 291 network faults of `accuracy --random 1500 --mixed --first-seed 77000000` give the same table before and after, at 97.2%. The two old recordings lack the measurement: `user-ddp-slow-card` now has only a lead, and `user-pay-flat-out-packet-loss`, which lost 8%, accuses no host.
+No shared trace that passed fails. The 291 network faults of `accuracy --random 1500 --mixed --first-seed 77000000` give the same table before and after, at 97.2%. The two old recordings lack the measurement: `user-ddp-slow-card` now has only a lead, and `user-pay-flat-out-packet-loss`, which lost 8%, accuses no host but has 10 all-clears in 15 windows.
 
 ## Open
 

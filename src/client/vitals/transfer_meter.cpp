@@ -58,6 +58,7 @@ std::vector<int> TransferMeter::choose_descriptors() {
   const std::int64_t table = number_named(status_.read(), "FDSize:").value_or(0);
   if (next_probed_ >= table) next_probed_ = 0;
   std::vector<int> chosen;
+  chosen.reserve(followed_.size() + kMostProbed);
   for (const auto& [descriptor, connection] : followed_) chosen.push_back(descriptor);
   for (int left = kMostProbed; left > 0 && next_probed_ < table; --left, ++next_probed_) {
     if (!followed_.contains(next_probed_)) chosen.push_back(next_probed_);
