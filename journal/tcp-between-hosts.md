@@ -57,6 +57,8 @@ The faults were made with `tbf` and nftables on the drills' programs, on three c
 These are the recordings that the rules were made on, so they are no test at first contact. Cut to 22 s of past for the gate, the Flink loss is named only after 6 windows, because the job shows no harm until then.
 A build without this change fails the four kept DDP recordings that have a place. It passes the two Flink recordings, whose messages show their delays, so those only guard against a regression.
 
+The table is from before the judge measured a job's flow. With that, the DDP job on 3 hosts and four of the five Flink SQL faults are named as soon. The Flink loss into a host and two faults of the 4-host job each give way for one or two windows to a host that lacks CPU or collects garbage.
+
 ## What failed
 
 - **Any pair in trouble counted.** Beside a round trip of 300 ms, an idle pair's 6 ms against its usual 1 ms made the fault "everywhere". Beside a lossy pair, noise in a neighbour's round trip confirmed a healthy host. A pair now shares only trouble of the worst pair's kind that is within a factor of 8.
