@@ -29,7 +29,7 @@ These came later, from the drills, and were not all measured apart.
 | A stage that takes the cores gets the excess of the stage that waits for them. | larger records, named for good after 7.9 s in place of 19.9 |
 | A restless stream's worker is slow only with its process, and has skew only with a heavy key. | SQL with a quota 16 to 20 of 21 |
 | A process whose blocked workers wait three times as long for each moment on a core lacks cores. | its scripted test only, until the next change |
-| A process is held to the job's usual loss only while the others use less CPU than it does. The usual had been learnt in the warm-up, when every thread queued. | a rival beside a stalling RocksDB, 1 to 11 of about 20 windows, which still misses the 10 s; its pauses named after 2.1 s in place of 17.5. It cost **one window of a wrong restart,** for real collections in a warm-up that was mistaken for harm. |
+| A process is held to the job's usual loss only while the others use less CPU than it does. The usual had been learnt in the warm-up, when every thread queued. | a rival beside a stalling RocksDB, 1 to 11 of about 20 windows, which still misses the 10 s; its pauses named after 2.1 s in place of 17.5. It cost **one window of a wrong restart,** for real collections in a warm-up that was mistaken for harm. That went with the new measure of throughput. |
 
 The first twelve drills' recordings were unseen data when the first six changes were done. Ten of them could be graded then. The release named 16 of 27 faults in 10 s, and the new judge 19.
 Healthy seconds with a confirmed finding fell from 153 to 72 of 1,482, but those with a lead **rose** from 133 to 178, through the "new" stage above. After the later changes, which were tuned on these recordings, the figures were 20, 72 and 96.
@@ -65,6 +65,8 @@ I then took any job that did not keep up for flat out, and a paced job in waves 
 **A wait for a core that was always there** must be gross to count. At a quarter, a simulated job on uneven hosts drew a confirmed restart. Throttling and stops count at a quarter, since nobody has those by chance.
 
 **Too few tasks** is read from the highest partition of the round, so that the tail of a wide round remains skew. A log's idle slots are now workers, as they are in a live job.
+
+**A blocking call in a stage's own code** is a `blocked` stage with its line and `remote` address, and not `slow_dependency`. A drill that dropped a database's index expects the latter, and fails. A sampled address may be one of the job's own processes, and nothing tells the judge which are, so I left the kind alone.
 
 ## What failed
 
