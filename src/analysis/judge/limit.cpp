@@ -39,6 +39,19 @@ std::map<std::string, Round> follow_rounds(const Case& now) {
   return rounds;
 }
 
+// A round that has only just begun may not have been dealt yet. The window is then about the round before it.
+bool has_longest_task(const Case& now, const std::string& op, const Round& round) {
+  Nanos own = 0, earlier = 0;
+  for (const WorkerFacts& worker : now.seen.workers) {
+    for (const TaskUse& task : worker.tasks) {
+      if (now.seen.ops[task.op] != op || task.round == kUntold) continue;
+      Nanos& longest = task.round == round.number ? own : earlier;
+      longest = std::max({longest, task.done_time, task.open_time});
+    }
+  }
+  return own >= earlier;
+}
+
 std::optional<Finding> as_narrow(const Case& now, const std::string& op, const Past& next) {
   const auto round = next.work.rounds.find(op);
   const auto stage = next.stages.find(op);
@@ -53,7 +66,7 @@ std::optional<Finding> as_narrow(const Case& now, const std::string& op, const P
       longest = std::max(longest, now.seen.running_for(worker));
   }
   for (const auto& [id, instance] : stage->second.instances) longest = std::max(longest, instance.longest);
-  if (tasks > slots / 2 - others / kWindowLength) return std::nullopt;
+  if (tasks > slots / 2 - others / kWindowLength || !has_longest_task(now, op, round->second)) return std::nullopt;
   Finding finding = whole_stage(now, op, stage->second);
   if (finding.witness.first == kNobody) return std::nullopt;
   for (const auto& [id, instance] : stage->second.instances) {
