@@ -52,7 +52,7 @@ I read single jobs of those seeds while working, so they are not fresh, and the 
 | false spells in healthy time, and those confirmed | 25, 1 | **27,** 0 |
 | windows with the right `standing` | 99.6% | 99.9% |
 
-One known cost remains. In seed 170001289, a process of a paced job has waited for its cores from the start, and is now named for a few windows.
+Two known costs remain. In seed 170001289, a process of a paced job has waited for its cores from the start, and is now named for a few windows. And a healthy flat-out SQL job draws three windows of a lead, after one TaskManager got a fifth less CPU time for two.
 
 ## Choices
 
@@ -64,7 +64,7 @@ I then took any job that did not keep up for flat out, and a paced job in waves 
 
 **A wait for a core that was always there** must be gross to count. At a quarter, a simulated job on uneven hosts drew a confirmed restart. Throttling and stops count at a quarter, since nobody has those by chance.
 
-**Too few tasks** is read from the highest partition of the round, so that the tail of a wide round remains skew. A log's idle slots are now workers, as they are in a live job.
+**Too few tasks** is read from the highest partition of the round, so that the tail of a wide round remains skew. A round counts once it has the window's longest task. Before that rule, a window that ended while a round was being dealt lost its skew. A log's idle slots are now workers, as they are in a live job.
 
 **A blocking call in a stage's own code** is a `blocked` stage with its line and `remote` address, and not `slow_dependency`. A drill that dropped a database's index expects the latter, and fails. A sampled address may be one of the job's own processes, and nothing tells the judge which are, so I left the kind alone.
 
