@@ -42,7 +42,15 @@ A job with no `run` has no name for its launch. It is taken to be launched anew 
 
 A source counts its lives. Between sources, the later life is the one that the cluster heard of later, and a failure wins a tie. I first let an end count only in a window in which its life ran. Two existing stories then failed: a successor that runs and ends wholly unheard must end its predecessor's silence. So that one case still asks the clocks, and only as a second condition. Spin then found that of two failures the later must be kept, or an end between them clears both.
 
+**The models passed, and `dates_step.py steps=15,0` still failed.** They assume that statements land in windows in the order of real time. After a step back, the successor's land in earlier windows, which the first process has already closed as running, so the failure looked like that of a stray double. Now a life remembers such a rival, and an end that comes in a window in which its life did not run does not clear the rival's failure. The models do not cover this. I first thought of filing a newcomer under the last planned window, but that would have left it unlisted until then.
+The script's other complaint was a closed process that stayed listed. Peers refused its goodbye, which was held in a window that was planned and yet to come.
+
 The price is a needless listing. If a worker fails in one process, and runs and ends in another, and the cluster first hears of both in one window, the failure stands.
+
+### What a tester found
+
+Of 32 stories on real processes, 21 held. Three of the causes are fixed. A relaunch with a fixed `run` and the same blocks was partial for good, which was worse than before. An adoption after a dismissal was ignored. And the network was confirmed beside an ended member of a collective.
+Two are known issues: a successor that sends no messages, and a stray launch during a long cut. Sends to an ended worker do not list it, as they do not show that it ran.
 
 ## Tests that were replaced
 
@@ -57,6 +65,7 @@ Somebody who did not write the change should check these.
 | `Coordinated.TheTableForgetsThoseThatHaveLeft` compared sizes | It checks the contents. The vouch of a killed process with no proof of exit is kept, up to 1,024. |
 | `Attend.VouchesThatComeAndGo…` wanted 60 s more of partial reports | Each window that lacks a process is partial. |
 | `Numbers.AWaitForAWorkerThatNobodyHasHeardOf…`, and three stories in `lives_test.cpp` and `returns_test.cpp` | They list a worker whose message was received. |
+| The fault checker refused any listing of a worker that had finished | Its sources record receives from such a worker, so a listing that is marked `heard` is right. Any other is still refused. |
 | The simulation's `tenancy.cpp`, and its excuses that a minute had passed or that a close had released a process | A source may leave only if it is dead, dismissed or launched anew. |
 | The simulation reused blocks, and received messages that nobody sent | It does neither. An operator dismisses those that nobody can know of, 20 s after the faults end. |
 | The oracle refused any listing of a failure that a later end had mended | It allows the needless listing above. |

@@ -23,9 +23,9 @@ Each has a paragraph of its own, so that changes to two of them merge. When you 
 
 **1264.** A step in the peers' dates hid a successor's failure. [Fixed](../one-rule-for-complete.md), with `Roster.AnEndDoesNotHideALaterFailureWhateverTheClocksSay`.
 
-**1301.** A process restarts cleanly and its successor cannot reach the cluster. Every later report is `complete`. [Fixed](../one-rule-for-complete.md), with `Unrecorded.*`.
+**1301.** A process restarts cleanly and its successor cannot reach the cluster. Every later report is `complete`. [Fixed](../one-rule-for-complete.md), with `Unrecorded.*`, for a successor that sends messages. Open for one that only receives or enters collectives: the reports are `complete`, but no longer confirm the network (`EndedMember.*`).
 
-**1302.** An elastic job with no coordinator forgets a cut-off process after 60 s, and then gives `complete` all-clears. [Fixed](../one-rule-for-complete.md), with `Roster.AnElasticProcessThatIsCutOffIsListedUntilItIsHeard`.
+**1302.** An elastic job with no coordinator forgets a cut-off process after 60 s, and then gives `complete` all-clears. [Fixed](../one-rule-for-complete.md), with `Roster.AnElasticProcessThatIsCutOffIsListedUntilItIsHeard`. Open where another launch takes the job while all of it has been cut off for a minute, which the rule counts as a new launch.
 
 **1303.** Ctrl-C, SIGHUP, a container's stop, and a clean exit during a restart of the peers paged as crashes. [Fixed](../how-a-process-ends.md), with 465, 1193 and the `sigwait` forms of 1064 and 1242, by `test_run.py`, `test_engine_endings.py` and `Outage.AHelloThatComesAfterItsSourcesStopRevivesNothing`. A failure after a job's close is known only under `holdup run`.
 

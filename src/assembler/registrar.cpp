@@ -115,7 +115,8 @@ std::string Registrar::obstacle(const Filing& filing) const {
   const cluster::LedgerState& ledger = context_.ledger();
   const WindowId now = context_.open_window();
   if (!context_.mirror.fresh() || now == 0 || ledger.spans_end() < now) return "the cluster is not ready";
-  if (filing.statement.window > now + 1) return "the job's first window is yet to come";
+  // After the clock has stepped back, a source holds its goodbye in a window that is planned and yet to come.
+  if (filing.statement.window > std::max(now + 1, ledger.spans_end())) return "the job's first window is yet to come";
   if (filing.statement.deadline < now) return "the hello was too long on its way";
 
   const cluster::Job* job = ledger.job(filing.job);

@@ -38,8 +38,11 @@ Vouched& learn(cluster::Vouches& known, const wire::Vouch& vouch, Nanos window_s
   }
   Vouched& each = found->second;
   each.superseded = false;
-  if (each.vouch.has_left()) return each;
-  if (vouch.adopted && !each.vouch.adopted) {
+  const bool is_back = vouch.adopted && each.vouch.has_left() && !each.exited && vouch.began > each.vouch.until;
+  if (is_back) return each = {.vouch = vouch};
+  if (each.vouch.has_left() || (vouch.is_dismissed() && vouch.until < each.vouch.began && each.vouch.adopted))
+    return each;
+  if (vouch.adopted != each.vouch.adopted) {
     std::tie(each.vouch.dismissal, each.vouch.until) = std::pair(vouch.dismissal, vouch.until);
     each.vouch.released = vouch.released;
   } else {
@@ -93,7 +96,9 @@ void Vouching::set_unless_contested(WorkerId worker, bool Entry::*flag) {
   for (const std::size_t place : covering(worker)) all_[place].*flag |= !all_[place].is_contested;
 }
 
-void Vouching::note_exit(WorkerId worker) { set_unless_contested(worker, &Entry::exited); }
+void Vouching::note_exit(WorkerId worker) {
+  for (const std::size_t place : covering(worker)) all_[place].exited |= all_[place].answered;
+}
 
 std::vector<const Vouching::Entry*> Vouching::owed() const {
   std::vector<const Entry*> owed;
@@ -129,7 +134,7 @@ bool Vouching::ends(const Vouched& vouched) const {
 void Vouching::store(cluster::Run& run, bool is_analysed) const {
   std::vector<Vouched> needed, spent;
   for (Entry each : all_) {
-    each.written_off |= ends(each);
+    each.written_off |= ends(each) || (each.exited && each.vouch.released);
     if (!each.is_known || (is_over(each) && each.vouch.until + wire::kVouchRemembered < close_)) continue;
     (each.written_off || (each.exited && !each.is_stated) ? spent : needed).push_back(each);
   }

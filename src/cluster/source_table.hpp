@@ -54,13 +54,15 @@ struct LatestLife {
   SourceId source = 0;
   wire::LifeState state = wire::LifeState::running;
   Nanos began = 0;
-  Nanos until = 0;           // as in wire::Life, but 0 if it was running as the window closed
-  bool written_off = false;  // it was cut short, and a report has said that it is listed no longer
-  std::uint64_t serial = 0;  // as in wire::Life
+  Nanos until = 0;            // as in wire::Life, but 0 if it was running as the window closed
+  bool written_off = false;   // it was cut short, and a report has said that it is listed no longer
+  std::uint64_t serial = 0;   // as in wire::Life
+  SourceId rival = 0;         // whose life may have been the later one
+  bool rival_failed = false;  // or has not been heard to end
 
   bool is_lost() const { return !written_off && state != wire::LifeState::running && state != wire::LifeState::ended; }
   bool operator==(const LatestLife&) const = default;
-  MSGPACK_DEFINE(source, state, began, until, written_off, serial)
+  MSGPACK_DEFINE(source, state, began, until, written_off, serial, rival, rival_failed)
 };
 
 // A process that a coordinator has vouched for.

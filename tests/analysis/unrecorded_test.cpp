@@ -55,7 +55,9 @@ TEST_P(Unrecorded, LateMessagesFromAWorkerThatHasLeftShowNothing) {
 
 TEST_P(Unrecorded, AMessageThatWasNotSentBeforeTheEndListsItsSender) {
   const Script script = after_an_end(2, {ms(300), ms(1500), ms(3500)});
-  EXPECT_THAT(windows_listing(reports_after_goodbye(script, 6, 0, GetParam()), 1), ElementsAre(3));
+  const std::vector<Json> all = reports_after_goodbye(script, 6, 0, GetParam());
+  EXPECT_THAT(windows_listing(all, 1), ElementsAre(3));
+  EXPECT_EQ(all[3]["missing"][0]["heard"], true);
 }
 
 TEST_P(Unrecorded, AWorkerThatKeepsSendingIsListedBetweenItsMessages) {
@@ -84,6 +86,25 @@ TEST_P(Unrecorded, TheNetworkIsNotConfirmedForAStragglerWhoseEventsAreMissing) {
   }
   const std::vector<Json> all = reports_after_goodbye(script, 44, 2, GetParam());
   EXPECT_EQ(windows_listing(all, 1).size(), 41);
+  for (const Json& report : all) ASSERT_FALSE(report["verdict"].value("confirmed", false)) << report["verdict"];
+}
+
+// The same with a barrier in place of messages. Nothing shows that worker 1 still runs, and it may.
+TEST(EndedMember, KeepsTheNetworkFromBeingConfirmedForItsCollective) {
+  Script script(4);
+  bool recorded = true;
+  for (Nanos now = 0, round = 0; now < ms(45'000); now += ms(now < ms(20'000) ? 21 : 81), ++round) {
+    if (recorded && now + ms(50) >= ms(3000)) script.add(1, now, Kind::end);
+    recorded = now + ms(50) < ms(3000);
+    for (WorkerId id = 0; id < 4; ++id) {
+      if (id == 1 && !recorded) continue;
+      script.run(id, now, "step", 100);
+      script.add(id, now + ms(19), Kind::output);
+      script.add(id, now + ms(19), Kind::wait_group, 0, round);
+    }
+  }
+  const std::vector<Json> all = reports_after_goodbye(script, 44, 2, false);
+  EXPECT_EQ(all.back()["verdict"]["kind"], "slow_network");
   for (const Json& report : all) ASSERT_FALSE(report["verdict"].value("confirmed", false)) << report["verdict"];
 }
 

@@ -146,7 +146,26 @@ TEST_F(Roster, AnEndDoesNotHideALaterFailureWhateverTheClocksSay) {
   EXPECT_THAT(at(5).spec.silent, ElementsAre(1));
 }
 
-TEST_F(Roster, NorDoesAFailureOutlastALaterEnd) {
+// The clock is set back in window 8. The successor's statements go to windows that the first process has closed.
+TEST_F(Roster, NorDoesAnEndThatIsHeldUntilAfterTheWindowsOfTheSuccessor) {
+  const wire::SourceId first = add(kPair, {{0}, {1, 0, 80}});
+  add(kPair, {{1, 34, 47, LifeState::failed}}, 47);
+  tampers[8] = [first](FencedWindow& fenced) {
+    std::erase_if(fenced.segments, [](const auto& each) { return each.first.worker == 1; });
+    for (wire::Statement& each : fenced.statements) {
+      if (each.source == first) each.segments.pop_back();
+    }
+  };
+  EXPECT_THAT(at(12).spec.silent, ElementsAre(1));
+}
+
+TEST_F(Roster, ButAWorkerThatRunsOnToItsEndOutlastsTheFailureOfADouble) {
+  add(kPair, {{0}, {1, 0, 80}});
+  add(kPair, {{1, 34, 47, LifeState::failed}}, 47);
+  EXPECT_TRUE(is_complete(12));
+}
+
+TEST_F(Roster, AFailureDoesNotOutlastALaterEnd) {
   add(kPair, {{0}, {1, 0, 22, LifeState::failed}});
   skew(add(kPair, {{1, 24, 27}}, 27), -15, 3);
   EXPECT_THAT(at(5).spec.silent, IsEmpty());

@@ -355,7 +355,9 @@ class JobCheck:
         unborn = all(s.since - clock_error_s(s, window) >= window + 1 + UNSETTLED_S for s in sources)
         if not listed and (unborn or is_dead_in(window, sources)):
             yield Violation("unlisted", f"{where}: no process ran it, and the report does not list it")
-        if listed and not present and self.has_finished(window, worker):
+        # A source records a receive from every worker, even from one that has finished, and that rightly lists it.
+        is_heard = {"worker": worker, "reason": "silent", "heard": True} in self.reports[window]["missing"]
+        if listed and not present and not is_heard and self.has_finished(window, worker):
             yield Violation("wrongly-listed", f"{where} is listed, though it had finished and its launch ran on")
         if not throughout or present != throughout or self.reports[window].get("given_up"):
             return

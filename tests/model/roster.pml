@@ -60,11 +60,11 @@ inline hear() {
 inline answer() {
   if
   :: vouched[i] && !CONTESTED ->
-     answered[i] = answered[i] || PRESENT(i) || (SHARES && PRESENT(OTHER));
-     finished[i] = finished[i] || (delivered[i] && state[i] == closing) ||
-                   (SHARES && delivered[OTHER] && state[OTHER] == closing)
+     answered[i] = answered[i] || PRESENT(i) || (SHARES && PRESENT(OTHER))
   :: else
-  fi
+  fi;
+  finished[i] = finished[i] || (answered[i] && ((delivered[i] && state[i] == closing) ||
+                                                (SHARES && delivered[OTHER] && state[OTHER] == closing)))
 }
 
 inline list() {

@@ -69,6 +69,16 @@ TEST_F(Coordinated, AnAdoptedProcessIsNoLongerReleased) {
   EXPECT_THAT(report(13).terminated, testing::IsEmpty());
 }
 
+TEST_F(Coordinated, NorIsItDismissedAnyLonger) {
+  at(1.5);
+  cut_off(executor);
+  driver.dismiss(10, Dismissal::lost);
+  at(10.5);
+  driver.finish();
+  take_over();
+  for (const int window : {11, 100}) EXPECT_TRUE(report(window).lists(10)) << window;
+}
+
 TEST_F(Coordinated, AProcessThatIsAdoptedAndNeverHeardIsListed) {
   at(1.5);
   kill(driver);

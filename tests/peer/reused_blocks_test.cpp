@@ -103,6 +103,26 @@ TEST_F(Coordinated, ABlockIsFreeOnceItsProcessHasSaidGoodbyeAndBeenDismissed) {
   EXPECT_THAT(report(8).terminated, testing::IsEmpty());
 }
 
+// As when $HOLDUP_RUN is the same for every launch. The last executor says goodbye, or is killed on another machine.
+class SameRun : public Lives, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Killed, SameRun, testing::Bool());
+
+TEST_P(SameRun, MayBeLaunchedAgainWithTheSameBlocksOnceItsCoordinatorHasClosed) {
+  for (const double time : {0.0, 10.0}) {
+    at(time);
+    Source& driver = launch({"same", 0}, {0});
+    driver.vouch(10, 10);
+    driver.coordinate();
+    ++machine;
+    Source& executor = launch({"same", 0}, {time == 0 ? 10U : 11U});
+    ++machine;
+    at(time + 6.5);
+    driver.finish();
+    GetParam() ? kill(executor) : executor.finish();
+  }
+  for (int window = 11; window <= 15; ++window) EXPECT_TRUE(report(window).complete) << window;
+}
+
 TEST_F(Coordinated, AProcessMayFinishJustBeforeItsVouch) {
   at(1.2);
   launch(run, {20}).finish();

@@ -78,6 +78,7 @@ struct History {
   std::deque<Vouch> vouches;
   std::map<WorkerId, Nanos> dismissed;  // by an operator, and when first
   std::map<SegmentId, Segment> segments;
+  std::set<std::pair<WorkerId, WindowId>> heard_unborn;  // messages came from it before any process had opened it
   // The messages that nobody has received: the run and size of their launch, their sender, and their slice.
   std::set<std::tuple<std::string, std::uint32_t, WorkerId, SliceId>> in_flight;
 };

@@ -137,8 +137,8 @@ class Audit {
            segment::peek(segment.sent.view()).checksum == segment.recorded.checksum;
   }
 
-  // A launch has been followed by a new one if another has the job. So has one with no name, if a process may have
-  // joined it while none of its members was heard.
+  // A launch has been followed by a new one if another has the job. So has one with no name, or that has let processes
+  // go, if a process may have joined it while none of its members was heard.
   void note_relaunches() {
     if (report_ == nullptr) return;
     for (const Process& process : history_.processes) {
@@ -149,8 +149,11 @@ class Audit {
         return other.launch == process.launch && standings_[&other].registered &&
                has_filed(other, [](const Word&) { return true; });
       };
-      const bool begins_one = process.launch.run.empty() && !standings_[&process].registered &&
-                              std::ranges::any_of(process.words, may_be_filed) &&
+      const auto is_let_go = [&](const History::Vouch& vouch) {
+        return vouch.coordinator->launch == process.launch && vouch.is_dismissed() && vouch.until <= report_->seal.at;
+      };
+      const bool begins_one = (process.launch.run.empty() || std::ranges::any_of(history_.vouches, is_let_go)) &&
+                              !standings_[&process].registered && std::ranges::any_of(process.words, may_be_filed) &&
                               std::ranges::none_of(history_.processes, is_heard);
       WindowId& last = relaunched(process.launch);
       if (begins_one || launch() == nullptr || *launch() != process.launch) last = window_;
@@ -595,6 +598,8 @@ class Audit {
              (!is_whole(each.first, each.second) || !report->second.analysed.contains(each.first));
     };
     const WindowId from = window_ - limits_.lease - 1;
+    const auto unborn = history_.heard_unborn.lower_bound({worker, from});
+    if (unborn != history_.heard_unborn.end() && *unborn <= std::pair(worker, window_)) return true;
     return std::any_of(history_.segments_of(from).begin(), history_.segments_of(window_).end(), is_unrecorded);
   }
 

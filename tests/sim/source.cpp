@@ -142,8 +142,9 @@ Nanos Source::record(Running& running, Nanos until) {
   const WorkerId to = workers == 0 ? from : (worker + 1) % workers;
   // A declared worker that never starts is listed in any case, so it stands for one that runs with no library.
   const auto is_sender = [&](const History::Life& life) { return life.key.worker == from; };
-  const bool arrives = history_.in_flight.erase({process_.launch.run, workers, from, slice_ - 1}) > 0 ||
-                       (workers != 0 && std::ranges::none_of(history_.lives, is_sender));
+  const bool is_unborn = workers != 0 && std::ranges::none_of(history_.lives, is_sender);
+  if (is_unborn) history_.heard_unborn.emplace(from, window_of(slice_));
+  const bool arrives = history_.in_flight.erase({process_.launch.run, workers, from, slice_ - 1}) > 0 || is_unborn;
   arrives ? running.cutter.add(woken, Kind::recv, 0, from, slice_ - 1)
           : running.cutter.add(woken, Kind::run, kWork, 0, 0);
   running.cutter.add(sent, Kind::send, 0, to, slice_);

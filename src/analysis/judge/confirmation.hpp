@@ -6,7 +6,8 @@
 // in for it.
 //
 // A finding is never confirmed in its first report, and stays confirmed for as long as it is named. But one that blames
-// the network or nobody is only a lead while a worker that takes part in the job is silent.
+// the network or nobody is only a lead while a worker that takes part in the job is silent, or one that has ended may
+// still do so.
 #pragma once
 
 #include "analysis/judge/verdict.hpp"

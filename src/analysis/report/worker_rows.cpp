@@ -37,6 +37,7 @@ void write_missing_worker(const Case& now, WorkerId number, JsonWriter& json) {
     json.string("reason", listed_absence(now, *id) == Member::Absence::silent ? "silent" : "dropped");
     json.number_if_any("events", now.seen.workers[*id].total(&WorkerSummary::lost_events));
     json.flag("terminated", now.seen.is_among(spec.terminated, *id));
+    json.flag("heard", now.members[*id].ran_unrecorded > 0 && !now.seen.is_among(spec.silent, *id));
   }
   if (const auto refused = refused_events_of(spec, number)) json.number("refused_events", *refused);
   json.close_object();

@@ -97,19 +97,21 @@ void count_silence(const RollCall& call, Source& known) {
 
 }  // namespace
 
-// With no name for its launch, a job is launched anew if a process begins while none that is known is heard. Should one
-// of those be heard after all, they were only cut off.
+// If its launch has no name, or has dismissed or released all its processes, a job is launched anew when a process
+// begins while none that is known is heard. Should one of those be heard after all, they were only cut off.
 void note_relaunches(RollCall& call) {
   for (std::size_t i = 0; i < call.before.runs.size(); ++i) {
     Run& run = call.runs()[i];
-    if (!run.launch.run.empty()) continue;
+    const auto is_dismissed = [](const auto& entry) { return entry.second.vouch.is_dismissed(); };
+    const bool may_be_over =
+        run.launch.run.empty() || (!run.vouches.empty() && std::ranges::all_of(run.vouches, is_dismissed));
     bool any_new = false, any_known = false, any_back = false;
     for (const auto& [id, known] : run.sources) {
       if (!call.showings.at(id).is_heard()) continue;
       (call.showings.at(id).known_until == kNever ? any_new : any_known) = true;
       any_back |= known.superseded && call.showings.at(id).closed;
     }
-    if (!any_back && (!any_new || any_known)) continue;
+    if (!any_back && (!any_new || any_known || !may_be_over)) continue;
     const auto absent = std::ranges::find(call.result.table.absent, run.launch, &Run::launch);
     for (auto& [id, known] : run.sources) known.superseded = !any_back && !call.showings.at(id).is_heard();
     for (auto& [first, vouched] : run.vouches) vouched.superseded = !any_back;

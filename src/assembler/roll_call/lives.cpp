@@ -14,14 +14,34 @@ bool runs_on(const RollCall& call, const LatestLife& life) {
   return life.state == LifeState::running && life.until == call.end;
 }
 
+// An end that its source has held back from an earlier time is stated as at the start of the window.
+bool ran_in_window(const RollCall& call, WorkerId worker, const LatestLife& life) {
+  const auto& named = call.showings.at(life.source).named;
+  const auto own = named.lower_bound({worker, 0});
+  return own != named.end() && own->first.worker == worker && life.until != call.start;
+}
+
+void note_rival(LatestLife& latest, const LatestLife& rival) {
+  latest.rival = rival.source;
+  latest.rival_failed = rival.state != LifeState::ended && !rival.written_off;
+}
+
+// After a clock has stepped back, a life may seem to run beside its successor, and its end then comes in a window in
+// which it did not run. Such an end is no sign that it outlasted the successor.
+void settle_rivals(const RollCall& call, Run& run) {
+  for (auto& [worker, life] : run.lives) {
+    if (life.rival == 0 || life.state != LifeState::ended) continue;
+    if (!call.showings.contains(life.source) || !call.showings.at(life.source).closed) continue;
+    if (life.rival_failed && !ran_in_window(call, worker, life)) life.state = LifeState::failed;
+    std::tie(life.rival, life.rival_failed) = std::pair(0, false);
+  }
+}
+
 // A life that ran wholly unheard may be stale, so the times must agree that it is the later one. Only a failure needs
 // no such proof against an end, which must never hide it.
 bool prevails(const RollCall& call, WorkerId worker, const LatestLife& life, const LatestLife& latest) {
-  const auto& named = call.showings.at(life.source).named;
-  const auto own = named.lower_bound({worker, 0});
-  const bool ran = own != named.end() && own->first.worker == worker;
   const bool breaks_an_end = life.state != LifeState::ended && latest.state == LifeState::ended;
-  const bool may_be_stale = !ran && !breaks_an_end && life.began < latest.until;
+  const bool may_be_stale = !ran_in_window(call, worker, life) && !breaks_an_end && life.began < latest.until;
   if (!runs_on(call, life) && (!is_news(call, life) || may_be_stale)) return false;
   if (life.is_lost() && latest.is_lost()) return life.until > latest.until;  // either has the worker listed
   const auto rank = [&](const LatestLife& each) {
@@ -48,8 +68,15 @@ void note_life(RollCall& call, const Statement& statement, const wire::Life& sta
   const bool is_own = latest.source == life.source && life.serial != 0;
   LatestLife& known =
       is_own ? latest : call.rival_lives.try_emplace({statement.began, life.source, stated.worker}, life).first->second;
+  std::tie(life.rival, life.rival_failed) = std::pair(known.rival, known.rival_failed);
   const auto order = [](const LatestLife& each) { return std::tuple(each.serial, each.state, each.until); };
   if ((closes && known.state <= LifeState::expired) || order(life) > order(known)) known = life;
+}
+
+void replace_life(LatestLife& latest, const LatestLife& life) {
+  const LatestLife last = std::exchange(latest, life);
+  if (last.source != life.source) return note_rival(latest, last);
+  std::tie(latest.rival, latest.rival_failed) = std::pair(last.rival, last.rival_failed);
 }
 
 // Once each source has brought its own lives up to date.
@@ -61,9 +88,13 @@ void choose_lives(RollCall& call) {
     if (is_restated && latest.state > LifeState::expired) {
       latest.state = std::max(latest.state, life.state);
     } else if (is_restated || prevails(call, worker, life, latest)) {
-      latest = life;
+      const LatestLife last = std::exchange(latest, life);
+      if (!is_restated && call.showings.at(life.source).lives_heard > 0) note_rival(latest, last);
+    } else if (is_news(call, life) || life.source == latest.rival) {
+      note_rival(latest, life);
     }
   }
+  for (Run& run : call.runs()) settle_rivals(call, run);
 }
 
 }  // namespace holdup::assembler::roll_call

@@ -35,7 +35,7 @@ void note_unstated_life(RollCall& call, const Origin& origin, WorkerId worker, c
                         call.start + first * kSliceLength, call.start + last * kSliceLength};
   LatestLife& latest = run.lives.try_emplace(worker, life).first->second;
   const bool is_stated = latest.source == origin.source && latest.state == LifeState::running;
-  if (!is_stated && life.until > latest.until) latest = life;
+  if (!is_stated && life.until > latest.until) replace_life(latest, life);
   // A segment with no end outlasts an end in its own slice.
   const bool has_ended = latest.source == origin.source && latest.state == LifeState::ended;
   if (has_ended && life.state == LifeState::running && latest.until < life.until + kSliceLength)

@@ -91,6 +91,8 @@ void hear_coordinators(RollCall& call);
 
 // lives.cpp
 void note_life(RollCall& call, const Statement& statement, const wire::Life& stated);
+// For a life that only its segments show.
+void replace_life(LatestLife& latest, const LatestLife& life);
 void choose_lives(RollCall& call);
 
 // origins.cpp
