@@ -68,6 +68,8 @@ I then took any job that did not keep up for flat out, and a paced job in waves 
 
 **A blocking call in a stage's own code** is a `blocked` stage with its line and `remote` address, and not `slow_dependency`. A drill that dropped a database's index expects the latter, and fails. A sampled address may be one of the job's own processes, and nothing tells the judge which are, so I left the kind alone.
 
+**A job with no outputs is held to its records,** as one in lock step is, when its messages become fewer. Once its only operator counted as work, four messages a second that came by chance made that operator look slow.
+
 ## What failed
 
 - Taking a restless stage's means from counted records, in place of time over cost, gained nothing, and added four false alarms to one trace.

@@ -238,7 +238,9 @@ Pace measure_throughput(const Case& now, Past& next, Symptom& symptom) {
   effort.engaged = against_past(now, symptom, "engaged", engaged).value_or(Shift());
   if (const std::int64_t busy = recent_mean(now, effort, past.busy); busy >= 0)
     effort.busy = against_past(now, symptom, "busy", busy).value_or(Shift());
-  if (totals.in_lock_step && !now.keeps_up) effort.records = records_in_lock_step(now, effort.horizon, next, symptom);
+  // With no outputs, messages stand in for progress, and a few of those come by chance.
+  if ((totals.in_lock_step || totals.markers == 0) && !now.keeps_up)
+    effort.records = records_in_lock_step(now, effort.horizon, next, symptom);
 
   // These two are followed in any case, as they stand in while some of a stream's events are lacking.
   const auto messages = measure_rate(now, effort, "messages", past.messages, symptom);
