@@ -41,6 +41,7 @@ const [jobs, status, report, early, before, timeline, incidents, nearby, pins] =
   source.incidents, source.pins,
 ].map(question => new Answer(question, update));
 const clock = {};  // the last answer about jobs, and when it came
+const outdated = new WeakSet();  // reports that were at hand while the next was overdue
 let round = 0;
 let hasAnswered = false;
 let view = {};
@@ -86,10 +87,12 @@ function ask({job, here, live, now: time, range, beforeAt, incidents: listed}) {
 }
 
 // The report that the view is of, and never one of another second that happens to be at hand.
+// A report that was the last before a delay is out of date as soon as there is a newer one.
 function reportFor({job, here, live, now: time}) {
   const last = job && report.of(job.job);
   if (!last) return undefined;
-  const isLatest = job.last - last.window <= LIVE_LAG_WINDOWS &&
+  if (job.overdue) outdated.add(last);
+  const isLatest = job.last - last.window <= (outdated.has(last) ? 0 : LIVE_LAG_WINDOWS) &&
     (!job.running || time - last.window - 1 <= FRESH_SECONDS);
   return (live ? isLatest : last.window === here.at) ? last : undefined;
 }

@@ -109,7 +109,8 @@ export function findTrouble(view) {
       ["This job’s reports run from ", html("a", {href: link({at: job.first})}, dated(job.first)), " to ",
         html("a", {href: link({at: job.last})}, dated(job.last)), "."]);
   }
-  if (live && !isCurrent(job)) return job.running && !job.ended ? overdueTrouble(view) : endedTrouble(view);
+  const isAwaited = job.running && !job.ended && (job.overdue || !job.silent);
+  if (live && !isCurrent(job)) return isAwaited ? overdueTrouble(view) : endedTrouble(view);
   if (report) return null;
   if (after !== undefined) return gapTrouble(view);
   return reportError ? trouble("No answer", "The report could not be read", reportError.message)

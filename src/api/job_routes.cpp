@@ -111,8 +111,9 @@ Entries own_entries(const Call& call, const JobFilter& wanted) {
     if (!wanted(known.job)) continue;
     peer::JobState state = known;
     Json& job = entry(state.job);
-    // The windows after a job's end are sealed too, but have no reports.
-    const bool is_winding_up = state.departed && job.value("generation", 0U) == state.generation;
+    // The windows after a job's end, or after it has been given up as silent, are sealed too, but have no reports.
+    const bool is_gone = state.departed || (job.value("silent", false) && state.waiting_for_returns);
+    const bool is_winding_up = is_gone && job.value("generation", 0U) == state.generation;
     const bool has_no_report_of_its_own = state.reported_through() > state.published && !is_winding_up;
     if (call.has_aged_out(state.job)) job.update({{"aged_out", true}, {"aged_out_through", state.published}});
     if (!call.status.serves(state.job) || behind.contains(state.job)) {

@@ -47,3 +47,13 @@ def test_a_job_that_has_ended_is_never_overdue(cluster: Cluster) -> None:
     while (job := job_of(cluster))["running"]:
         assert not job["overdue"], job
         time.sleep(0.1)
+
+
+def test_a_killed_job_is_never_said_to_be_starting(cluster: Cluster) -> None:
+    process = cluster.start("synth", *SMALL_JOB)
+    cluster.wait_for_report("j", lambda report: report["complete"])
+    process.kill()
+    wait_for(lambda: job_of(cluster).get("silent"), "the silence to be reported")
+    while (job := job_of(cluster))["running"]:
+        assert not job.get("starting"), job
+        time.sleep(0.1)

@@ -67,6 +67,22 @@ def test_events_are_offered_only_while_a_bundle_can_be_made(peer: ScriptedPeer, 
         assert ("events" in text_of(page, "#downloads")) == offered
 
 
+def test_a_verdict_from_before_a_delay_does_not_return_as_live(peer: ScriptedPeer, page: webdriver.Chrome) -> None:
+    page.get(peer.url)
+    sees(page, "#clock", "Live")
+    peer.job |= {"overdue": True}
+    sees(page, "#verdict", "The next report is waiting")
+    peer.hangs_on = "reports"
+    peer.job |= {"overdue": False, "last": NOW}
+    sees(page, "#verdict", "Reading the report")
+
+
+def test_a_silent_job_whose_reports_have_ended_is_gone(peer: ScriptedPeer, page: webdriver.Chrome) -> None:
+    peer.job |= {"silent": True, "fresh": False, "last_heard": NOW - 70}
+    page.get(peer.url)
+    sees(page, "#verdict", "The job went silent")
+
+
 def test_a_day_that_does_not_exist_is_refused(peer: ScriptedPeer, page: webdriver.Chrome) -> None:
     page.get(peer.url)
     sees(page, "#clock", "Live")
