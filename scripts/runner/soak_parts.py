@@ -174,7 +174,10 @@ def conclude(runner: Runner, parts: list[str]) -> int:
     for name in parts:
         passed, failed = (len(results.having(result, stage=name)) for result in ("passed", "failed"))
         rate = passed / max(1, passed + failed)
-        has_met = "met" if rate >= PARTS[name].threshold else "MISSED"
+        tests = {result: {each.test for each in results.having(result, stage=name)} for result in ("passed", "failed")}
+        # A rate allows for chance, and not for a test that fails in every round.
+        never_passes = name == "live" and not tests["failed"] <= tests["passed"]
+        has_met = "met" if rate >= PARTS[name].threshold and not never_passes else "MISSED"
         rows.append((name, f"{passed}/{passed + failed}", f"{rate:.2%}", f"{PARTS[name].threshold:.1%}", has_met))
     columns = ("part", "passed", "rate", "threshold", "")
     write_table(results.directory / "rates.tsv", columns, rows)

@@ -40,7 +40,7 @@ std::vector<RankedPin> rank_pins(const std::vector<PeerShelf>& peers, const PinT
 // One way to put pins on the shelves, which begins with all of them empty.
 class PinPacking {
  public:
-  enum class Copies { existing, any };
+  enum class Copies { outside_absent_zones, existing, any };  // each includes those before it
 
   // New copies go to the `favourite` if they can.
   PinPacking(const std::vector<PeerShelf>& peers, const PinTerms& terms, std::span<const RankedPin> pins,
@@ -94,8 +94,9 @@ class PinPacking {
     for (Shelf& shelf : shelves_) {
       const PeerShelf& peer = *shelf.peer;
       const bool takes_copy = !peer.disk_full && !terms_.being_written.contains(pin.id);
+      if (copies == Copies::outside_absent_zones && redundancy.in_zone_of(peer.peer, terms_.absent) > 0) continue;
       const bool may_keep =
-          copies == Copies::existing ? peer.shelf.pins().contains(pin.id) : peer.can_give(pin.id) || takes_copy;
+          copies != Copies::any ? peer.shelf.pins().contains(pin.id) : peer.can_give(pin.id) || takes_copy;
       if (may_keep && shelf.given_bytes + pin.bytes <= peer.shelf.budget_bytes()) line.push_back(&shelf);
     }
     std::ranges::sort(line, {}, [&](const Shelf* shelf) {
@@ -129,10 +130,16 @@ class PinPacking {
 
 PinPlan plan_cautiously(const std::vector<PeerShelf>& peers, const PinTerms& terms, std::span<const RankedPin> pins) {
   using enum PinPacking::Copies;
-  // The absence is one failure, and the cluster is still to survive another if it tolerates two.
+  // The absence is one failure, and the cluster is still to survive another if it tolerates two, or the loss of the
+  // rest of that zone.
   const int enough = terms.redundancy.copies(), least = enough - 1;
   const auto all = [](const RankedPin& /*pin*/) { return true; };
   PinPacking packing(peers, terms, pins);
+  const auto shares_a_zone = [&](const PeerShelf& peer) {
+    return terms.redundancy.in_zone_of(peer.peer, terms.absent) > 0;
+  };
+  if (terms.redundancy.zones_bind() && std::ranges::any_of(peers, shares_a_zone))
+    packing.give(1, outside_absent_zones, all);
   packing.give(enough, any, [&](const RankedPin& pin) { return &pin == pins.data(); });
   packing.give(least, existing, [&](const RankedPin& pin) { return pin.holders <= least; });
   packing.give(least, any, all);

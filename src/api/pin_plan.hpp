@@ -38,6 +38,7 @@ struct PinTerms {
   cluster::Redundancy redundancy;
   bool cautious = false;
   std::set<PinId> being_written;  // by their other keepers, so they need no copies
+  std::vector<std::string> absent;
 };
 
 PinPlan plan_pins(std::vector<PeerShelf> peers, const PinTerms& terms = {});

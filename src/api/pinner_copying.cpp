@@ -95,8 +95,12 @@ Pinner::Tended Pinner::tend(const peer::Status& status, Copying copying, const s
   // An upgrade deletes no pin. Inherited ones wait until a new pin or a drain needs their room.
   const bool spares_inherited = std::ranges::any_of(shelves_, &PeerShelf::inherited) &&
                                 std::ranges::none_of(status.peers, &peer::PeerState::draining);
-  const PinTerms terms{status.redundancy, spares_inherited || std::ranges::any_of(status.peers, is_absent),
-                       copying == Copying::all_but_the_latest ? being_written(status) : std::set<PinId>()};
+  std::vector<std::string> absent;
+  for (const peer::PeerState& peer : status.peers) {
+    if (is_absent(peer)) absent.push_back(peer.address);
+  }
+  const PinTerms terms{status.redundancy, spares_inherited || !absent.empty(),
+                       copying == Copying::all_but_the_latest ? being_written(status) : std::set<PinId>(), absent};
   const PinPlan plan = plan_pins(shelves_, terms);
   Tended found = review(plan, terms, copy_failure_);
   const auto is_new = [&](const auto& pin) { return pin.first.from >= started_in_; };

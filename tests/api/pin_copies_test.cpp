@@ -156,6 +156,18 @@ TEST(PinCopies, NoneIsSpareThatASecondToleratedFailureWouldNeed) {
   for (const WindowId window : {1, 2}) EXPECT_EQ(plan.keepers.at(PinId::of("j", {window, window})).size(), 2);
 }
 
+// The newest pin needs room on "a". Of the two pins there, only the one that "c" has too may make way.
+TEST(PinCopies, NoneIsSpareThatTheLossOfTheAbsentPeersZoneWouldNeed) {
+  const std::vector peers{shelf_of("a", {{1, 1}, {2, 2}}, true, 200), shelf_of("b", {{1, 1}, {3, 3}}, true, 200),
+                          shelf_of("c", {{2, 2}}, true, 100)};
+  const std::vector<std::string> all{"a", "b", "c", "absent"};
+  const cluster::Redundancy zoned(1, {{"a", "x"}, {"b", "y"}, {"absent", "y"}, {"c", "z"}}, all);
+  const PinPlan plan = plan_pins(peers, {.redundancy = zoned, .cautious = true, .absent{"absent"}});
+  EXPECT_TRUE(plan.gives(PinId::of("j", {1, 1}), "a"));
+  EXPECT_EQ(plan.keepers.at(PinId::of("j", {2, 2})).size(), 1);
+  EXPECT_EQ(plan.keepers.at(PinId::of("j", {3, 3})).size(), 2);
+}
+
 TEST(PinCopies, ADrainingPeersLastCopyIsStillOwedToFullDisks) {
   std::vector peers{shelf_of("a", {{1, 1}}, false), shelf_of("b", {}, true), shelf_of("c", {}, true)};
   peers[1].disk_full = peers[2].disk_full = true;

@@ -62,8 +62,10 @@ def test_time_in_the_state_store_is_sampled(tmp_path: Path) -> None:
 def test_an_answer_begins_no_run_in_a_subtask_that_is_running(tmp_path: Path) -> None:
     with running(tmp_path, "call") as watch:
         events = watch("records", lambda events: records(events) > 20_000)
-    kinds = [e["ev"] for e in events if e["ev"] in ("run", "wait", "recv")]
-    assert list(zip(kinds, kinds[1:])).count(("run", "run")) <= 10 * 5, "only the sampler cuts a run, once a slice"
+    events = [e for e in events if e["ev"] in ("run", "wait", "recv")]
+    kinds = [e["ev"] for e in events]
+    slices = (events[-1]["t"] - events[0]["t"]) // 10**8 + 2
+    assert list(zip(kinds, kinds[1:])).count(("run", "run")) <= slices + 2, "only the sampler cuts a run, once a slice"
 
 
 def test_a_slow_subtask_counts_its_records_long_before_its_buffer_is_done(tmp_path: Path) -> None:

@@ -24,7 +24,7 @@ def test_a_job_that_overflows_the_disk_budget_costs_another_nothing(tmp_path: Pa
 
 
 @pytest.mark.parametrize("holders", [2, 3])
-def test_a_slice_past_the_limit_is_refused_before_it_is_acknowledged(tmp_path: Path, holders: int) -> None:
+def test_a_slice_past_the_limit_is_refused_before_it_is_acknowledged(tmp_path: Path, holders: int, live: bool) -> None:
     with Cluster(tmp_path / "cluster") as cluster:
         for peer in cluster.peers[holders:]:
             peer.kill()
@@ -32,9 +32,12 @@ def test_a_slice_past_the_limit_is_refused_before_it_is_acknowledged(tmp_path: P
         acknowledged, refused = map(int, output.split()[:2])
         assert acknowledged + refused == 72_000_000
         report = cluster.wait_for_report("flood")
-        assert acknowledged <= report["events"] and len(report["missing"]) == 72 - report["events"] // 1_000_000
+        lacking = 72 - report["events"] // 1_000_000
+        assert acknowledged <= report["events"] and len(report["missing"]) >= lacking
         for peer in cluster.peers[:holders]:
             stored = re.findall(rb"^holdup_events_stored_total (\d+)$", peer.get("/metrics").body, re.MULTILINE)
             assert int(stored[0]) <= 2**26
     # Two holders acknowledge each segment. SliceLimit.* in tests/peer reaches the ceiling of three.
-    assert 67_000_000 <= acknowledged <= 2**26 * holders // 2
+    assert acknowledged <= 2**26 * holders // 2
+    if live:  # all of it must arrive within the grace
+        assert acknowledged >= 67_000_000 and len(report["missing"]) == lacking
