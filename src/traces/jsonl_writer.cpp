@@ -142,6 +142,7 @@ class SegmentWriter {
   // A stack has its place among the events, since that gives it its operator. So has a mark of planned work.
   std::vector<TimedFields> timed_fields() const {
     std::vector<TimedFields> timed;
+    timed.reserve(segment_.vitals.samples.stacks.size() + segment_.vitals.planned.size());
     for (const segment::Stack& stack : segment_.vitals.samples.stacks)
       timed.emplace_back(stack.offset_ns, stack_fields(stack));
     for (const segment::PlannedMark& mark : segment_.vitals.planned)

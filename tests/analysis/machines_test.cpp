@@ -7,7 +7,7 @@ namespace holdup::analysis::jobs {
 namespace {
 
 using segment::Vitals;
-using testing::Each, testing::ElementsAre, testing::HasSubstr, testing::Not;
+using testing::ElementsAre, testing::HasSubstr;
 
 constexpr Nanos kMachineChanges = ms(12'000);
 

@@ -8,7 +8,7 @@ from local_cluster import ROOT
 from marks import fits, verdicts_of, windows_of
 
 RECORDINGS = sorted((ROOT / "tests/data/drills").iterdir())
-pytestmark = pytest.mark.parametrize("folder", RECORDINGS, ids=lambda folder: folder.name)
+pytestmark = pytest.mark.parametrize("folder", RECORDINGS, ids=[folder.name for folder in RECORDINGS])
 
 
 def test_every_window_of_a_fault_has_the_right_answer(folder: Path) -> None:

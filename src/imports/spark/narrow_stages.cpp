@@ -47,7 +47,8 @@ class Occupancy {
       }
       since = time;
       all += change;
-      if ((running[stage] += change) == 0) running.erase(stage);
+      running[stage] += change;
+      if (running[stage] == 0) running.erase(stage);
     }
   }
 
