@@ -38,6 +38,7 @@ Ends in doubt stayed, as they are an explicit call, and Python's `finally: job.c
 - My Flink test first killed one of two independent pipelines. The other ran on, the health stayed `unknown`, and nothing paged in 150 s, also with Flink's full failover. 0.5.0 does the same (0 harmed seconds after 75 s). That is no silence of the whole job, and it is open as 1350. The test now runs a job with a shuffle, as it was meant to show a job whose other tasks are cancelled.
 - A tester tried 31 endings, and found three kinds wrong. A container whose entry point is a shell that does not `exec` paged at its stop, as the launcher left before the job had withdrawn its promise; it now stays for that. `sh -c 'job | tee log'` hid a crash behind its status of 0, which now speaks only for the command's own process. A segmentation fault long after a survived SIGTERM was a stop; a fault now never is, and the signal counts for five minutes.
 - A test read a shell's signal mask while the shell had blocked all signals to start the reader. It now has the command read its own.
+- In the gate, two kills of a TaskManager read as no alert. The stored reports ended in `restarting`, which pages. The tests' helper had taken the list of jobs' `ended`, which comes before the last reports, so it now waits for those.
 
 ## What was run
 
@@ -52,16 +53,16 @@ Ends in doubt stayed, as they are an explicit call, and Python's `finally: job.c
 
 ## Tests that were replaced
 
-Nobody else has checked these yet.
+Another model checked this table, and found five checks that had been lost. Four are back. The fifth was that opening a job again forgets its ends in doubt, which it no longer does: restating an end cannot touch a later life.
 
 | old | new |
 |---|---|
 | `exit_detector_test` | `Program.AnEndCountsWhateverTheStackHolds`. The same steps print "end ignored" with 0.5.0's library. |
 | `own_signals_test`, `test_raise_and_kill_do_the_same_*`, `test_the_bindings_raise_signal_*` | `client_exports`, which allows only `holdup_*` |
-| `tripwire_test`, `wills_test`, and the tests of a will under a stalled peer or a kept connection | none, as there are no such connections. `has-a-child` in `test_run.py` covers a child that outlives its parent. |
+| `tripwire_test`, `wills_test`, and the tests of a will under a stalled peer or a kept connection | `test_stops_are_told_though_a_peer_stalls`, and `has-a-child` in `test_run.py` |
 | `Stopping.BySigterm*`, and the tests in `test_library_stops.py` of a SIGTERM that is raised, blocked, awaited, sent to one thread or sent in a container | `test_a_death_by_a_signal`, `test_an_end_that_only_the_launcher_knows` and `test_a_containers_stop_does_not_page`. The launcher goes by the status, so the way of the signal no longer matters. |
 | `test_a_stop_is_the_same_and_is_no_crash` | `test_a_stop_is_the_same`: the same output and status, with `terminated` only after an exit with 143 |
-| `Status.DecidesWhetherAThreadLocalWorkerEnds`, `DecidesAlsoIfALateExitHandlerCloses`, `test_a_failing_exit_decides_for_a_library_with_a_deep_stack`, `WithThatStatusRevisesTheFailuresOfAClosedJob` | `Status.IsKeptThoughALateExitHandlerCloses*` for harmlessness, and `fails-after-its-close` and `fails-when-stopped` for the status. **Without the launcher these are now weaker: the end stands.** |
+| `Status.DecidesWhetherAThreadLocalWorkerEnds`, `DecidesAlsoIfALateExitHandlerCloses`, `test_a_failing_exit_decides_for_a_library_with_a_deep_stack`, `WithThatStatusRevisesTheFailuresOfAClosedJob` | `Status.IsKeptThoughALateExitHandlerCloses*` for harmlessness, and `test_the_launcher_tells_of_a_failure_that_destructors_hide`, `fails-after-its-close` and `fails-when-stopped` for the status. **Without the launcher these are now weaker: the end stands.** |
 | `Program.AStaticJobDoesNotHideAFailure` | `exit-with-statics` in `test_a_stop_is_the_same`, as the hook's order cannot be renewed in a child of fork |
 | Interrupts in `test_what_unwinds_a_failing_python_process_*` were failures | They must now not be failures. |
 | `Attend.ACoordinatorsStopDismisses*`, `AVouchThatAnothersStopReleased*`, `AStopTerminatesAWorkerThatWasReopened*`, and two e2e tests of a coordinator's stop | A stop no longer dismisses others or names lives. `test_dask` in `test_engine_endings.py` stops a scheduler. |

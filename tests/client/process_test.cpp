@@ -94,7 +94,10 @@ TEST_P(Status, IsKeptThoughALateExitHandlerClosesWhileAThreadRecords) {
     await_contact(job, worker);
     std::atexit([] {
       holdup_end(worker);
-      holdup_close(job, kPatientMs, nullptr);
+      holdup_counters before, after;
+      holdup_read_counters(job, &before);
+      holdup_close(job, kPatientMs, &after);
+      if (after.acknowledged + after.dropped < before.recorded) _exit(1);
       pause(200);
     });
     leave(GetParam());
@@ -108,6 +111,7 @@ TEST_P(Status, DecidesWhetherAnEndInDoubtStandsEvenAfterAClose) {
   const pid_t program = launch([&] {
     await_peers();
     for (const WorkerId id : {0, 1, 2}) {
+      options.job = id == 0 ? "closed" : "opened again";
       holdup_job* const job = holdup_open(&options);
       holdup_worker* const worker = holdup_worker_open(job, id, nullptr, nullptr, nullptr);
       await_contact(job, worker);

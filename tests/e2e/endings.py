@@ -57,6 +57,13 @@ def state_of(cluster: Cluster, job: str) -> Json:
     }
 
 
+def was_stopped(reports: Sequence[Json]) -> bool:
+    return any(
+        not report["events"] and report["missing"] and all(each.get("terminated") for each in report["missing"])
+        for report in reports
+    )
+
+
 def alert_for(cluster: Cluster, job: str) -> str:
     """Waits until the job has settled as gone, and returns "page", "warning" or "none"."""
     state: Json = {}
@@ -69,8 +76,11 @@ def alert_for(cluster: Cluster, job: str) -> str:
             return "page"
         if harmed == 0 and state.get("holdup_vanished"):
             return "warning"
-        is_over = state.get("ended") or state.get("running") is False
-        return "none" if harmed == 0 and is_over and not state.get("silent") and not state.get("failed") else None
+        if harmed != 0 or state.get("silent") or state.get("failed"):
+            return None
+        # A job is listed as ended before its last reports, which may yet tell of a failure.
+        is_over = state["running"] is False or (state["ended"] and was_stopped(cluster.reports(job, state["last"])))
+        return "none" if is_over else None
 
     try:
         return wait_for(settled, f"the end of {job}", PATIENCE_S)

@@ -244,7 +244,10 @@ def test_what_unwinds_a_failing_python_process_is_no_clean_end(shared_cluster: C
         assert (done.returncode != 0) == (case[1] == "fails"), done.stderr
         if done.returncode == -signal.SIGINT:
             last = shared_cluster.wait_for_report(name, lambda each: each["missing"] or each["workers"][0].get("ended"))
-            return not all(each.get("terminated") for each in last["missing"])
+            # Only an exit handler knows that the interrupt has ended the program. Ends in doubt stand.
+            was_stopped = [each.get("terminated") for each in last["missing"]]
+            assert was_stopped == ([True] if case[0] == "close-after-interrupt" else [])
+            return False
         if done.returncode != 0:
             later = shared_cluster.wait_for_report(name, lambda report: report["window"] > int(done.stdout) + 1)
             return [each.get("terminated") for each in later["missing"]] == [None]

@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 
 import pytest
+from endings import HOLDUP_RUN
 from local_cluster import ROOT, Cluster, Json
 from on_and_off import assert_fails_alike
 from test_python_harmless import FROM_CHECKOUT
@@ -60,6 +61,12 @@ def test_a_stop_is_the_same(shared_cluster: Cluster, program: Path, case: str) -
     assert stop([program, case, case], shared_cluster.environment) == plain
     (missing,) = listed_from_now(shared_cluster, case)
     assert missing.get("terminated", False) == (case in ("exit", "exit-with-statics"))
+
+
+def test_the_launcher_tells_of_a_failure_that_destructors_hide(shared_cluster: Cluster, program: Path) -> None:
+    command = [*HOLDUP_RUN, str(program), "fail-with-statics", "statics"]
+    assert subprocess.run(command, env=shared_cluster.environment, timeout=60).returncode == 3
+    assert listed_from_now(shared_cluster, "statics") == [{"worker": each, "reason": "silent"} for each in (0, 1)]
 
 
 KEEPS_A_PLACEHOLDER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a placeholder keeps the number")

@@ -1,5 +1,6 @@
 """A command behaves under `holdup run` as it does alone, and its end pages only if it is a failure."""
 
+import contextlib
 import os
 import pty
 import signal
@@ -10,7 +11,7 @@ import time
 from pathlib import Path
 
 import pytest
-from endings import HOLDUP_RUN, STOPS, alert_for, await_work, lose_host, started, state_of
+from endings import HOLDUP_RUN, STOPS, alert_for, await_work, lose_host, started, state_of, was_stopped
 from local_cluster import Cluster, descendants, make_credentials, wait_for
 from test_python_harmless import FROM_CHECKOUT
 
@@ -227,6 +228,22 @@ def test_nor_does_it_if_a_shell_keeps_the_signal_from_the_job(shared_cluster: Cl
         os.kill(descendants(container.pid)[0], signal.SIGTERM)
         container.wait(60)
     assert alert_for(shared_cluster, "wrapped") == "warning"
+
+
+def test_stops_are_told_though_a_peer_stalls(cluster: Cluster) -> None:
+    with contextlib.ExitStack() as running:
+        jobs = {
+            job: running.enter_context(started([*HOLDUP_RUN, *program(job)], environment(cluster))) for job in "abcde"
+        }
+        for job in jobs:
+            await_work(cluster, job, 1)
+        cluster.peers[0].pause()
+        for process in jobs.values():
+            process.terminate()
+        assert {process.wait(60) for process in jobs.values()} == {-signal.SIGTERM}
+    cluster.peers[0].kill()
+    for job in jobs:
+        cluster.wait_for_report(job, lambda report: was_stopped([report]))
 
 
 def test_a_clean_exit_while_the_peers_restart_does_not_page(cluster: Cluster) -> None:

@@ -167,6 +167,14 @@ int main(int, char** arguments) {
     job = kept.get();
     work_for_ever(holdup_worker_open(job, 0, nullptr, nullptr, nullptr));
   }
+  if (which == "fail-with-statics") {
+    static holdup::Job kept(job_name, 2);
+    static holdup::Worker worker = kept.worker(0);
+    thread_local holdup::Worker own = kept.worker(1);
+    job = kept.get();
+    work(worker.get());
+    return 3;
+  }
   if (which == "exit-after-close") {
     holdup_abandon(open_worker());
     holdup_close(job, 10'000, nullptr);
