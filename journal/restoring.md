@@ -42,3 +42,16 @@ After a power cut in the moment of a fourth voter's promotion, the ledger now wa
 | `Reports.ThatAreSetAsideStayOnTheDisk*`, and half of `Gap.TheIncidentsFollow*` | Nothing sets reports aside. `ThatAnEarlierReleaseSetAsideStayUntilTheirWindowsAreRetired` covers the old files. |
 | The last lines of `Recovery.OfFiveThatWereStillGrowing*`, and `OfFiveABackupFromTheMoment*` | `OfFiveADiskImageFromTheMomentOfAPromotionNeedsAnOperatorsWord`, and `OfFiveThatWereRestoredFromThatMoment*`. |
 | `test_backups.py`, `every_ledger_copied_back_beside_later_reports` | They run the command. Two scenarios no longer delete `origin` to look like images. |
+
+## Copies in turn under a running job
+
+[A tester](independent-check-of-the-roster.md) restored three copies that were taken 8 s apart under running jobs, and no report came again, in 4 runs of 4. The first window after the restore looks up messages in the window before it. That one was published, but some of its slices were only on the two older disks, which lack them. `status` named no peer to give up. The first test had stopped its job, and a second one passed too, until its messages were slow enough to cross windows.
+
+| option | outcome |
+|---|---|
+| Name the peers in `status` | The operator has already accepted this loss by restoring. |
+| Give up every peer at the end of a restore | A fence would then be decided with no answers at all, and drop events that the copies do have. |
+| Salvage whenever all peers answer and none has the events | That would also go on past two disks that are only not mounted yet. |
+| **Note in the ledger which windows a restore may have cost, and salvage those** | Chosen. It is the path that a give-up takes, so it waits for every peer, and the report says `given_up`. |
+
+`test_running_jobs_go_on_though_no_copy_has_all_of_their_last_events` waited 180 s for Healthy without it.

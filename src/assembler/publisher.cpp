@@ -318,8 +318,10 @@ wire::Task<> Publisher::salvage() {
            (context_.roll.responsive(peer.first) && context_.roll.health(peer.first)->following);
   };
   const auto& peers = context_.ledger().peers;
-  if (!job || job->head != manifest_->previous || std::ranges::none_of(peers, given_up) ||
-      !std::ranges::all_of(peers, heard_or_given_up) || !context_.mirror.takes_reports()) {
+  // Backups from different times lack the events between them, which the latest ledger may have sealed.
+  const bool is_loss_accepted = context_.ledger().restored_through >= oldest || std::ranges::any_of(peers, given_up);
+  if (!job || job->head != manifest_->previous || !is_loss_accepted || !std::ranges::all_of(peers, heard_or_given_up) ||
+      !context_.mirror.takes_reports()) {
     co_return;
   }
   const std::vector<wire::Address> responsive = context_.roll.responsive_peers();
@@ -351,7 +353,7 @@ wire::Task<> Publisher::salvage() {
   salvaged.spec.silent.assign(silent.begin(), silent.end());
   salvaged.set_segments(checksums);
   salvaged.spec = with_slices_shed(salvaged, 0, stocks);
-  spdlog::warn("window {} goes on without the peers that were given up", window_);
+  spdlog::warn("window {} goes on without events that were given up, or that no backup has", window_);
   ledger::Transaction transaction{{{cluster::keys::head(name_), job->head_revision},
                                    {cluster::keys::manifest(name_, window_), manifest_->revision}},
                                   {{cluster::keys::manifest(name_, window_), pack(salvaged)}}};

@@ -52,7 +52,7 @@ class Publisher {
   template <class Step>
   auto compute(Step step);
   wire::Task<> publish();
-  // After an operator has given up peers: replaces the manifest with one of the segments that can still be had.
+  // After a restore or a give-up: replaces the manifest with one of the segments that can still be had.
   wire::Task<> salvage();
 
   cluster::Context& context_;

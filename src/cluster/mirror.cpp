@@ -58,6 +58,8 @@ void apply_write(LedgerState& state, Mirror::Change& change, const ledger::Write
     state.expired_revision = write.revision;
   } else if (kind == ledger::kRestoredKey) {
     state.restored_revision = write.value ? write.revision : 0;
+  } else if (kind == keys::kRestoredThrough) {
+    state.restored_through = unpack<WindowId>(write.value.value());
   } else if (kind == keys::kKeeping && write.value) {
     state.keeping = read<Keeping>(write);
   } else if (kind == "peer") {

@@ -56,6 +56,7 @@ struct LedgerState {
   WindowId expired = 0;
   ledger::Revision expired_revision = 0;   // at which a job was last forgotten
   ledger::Revision restored_revision = 0;  // 0 unless peers may still have reports that a restore has cost the ledger
+  WindowId restored_through = 0;
   std::map<wire::Address, Ref<PeerRecord>> peers;
   std::map<WindowId, Ref<wire::Span>> spans;  // by first window
   std::map<std::string, Job> jobs;

@@ -23,7 +23,9 @@ wire::Task<> end_restorations(cluster::Context& context) {
     co_await wire::sleep(context.loop, kLookForBackupsEvery);
     const ledger::Revision revision = context.ledger().restored_revision;
     if (revision == 0 || !context.mirror.fresh() || !awaited_backups(context).empty()) continue;
-    ledger::Transaction end{{{ledger::kRestoredKey, revision}}, {{ledger::kRestoredKey, std::nullopt}}};
+    const WindowId through = std::max(context.ledger().spans_end(), context.open_window());
+    ledger::Transaction end{{{ledger::kRestoredKey, revision}},
+                            {{ledger::kRestoredKey, std::nullopt}, {cluster::keys::kRestoredThrough, pack(through)}}};
     co_await context.mirror.commit(std::move(end));
   }
 }

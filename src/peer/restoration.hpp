@@ -9,7 +9,7 @@ namespace holdup::peer {
 // The peers that reports wait for in that way.
 std::vector<wire::Address> awaited_backups(const cluster::Context& context);
 
-// Lets reports go on once there are none. This runs for ever.
+// Lets reports go on once there are none, also without events that no backup has. This runs for ever.
 wire::Task<> end_restorations(cluster::Context& context);
 
 }  // namespace holdup::peer

@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 from local_cluster import Cluster, Json, Peer, job_path, wait_for
@@ -72,6 +73,18 @@ def test_peers_that_were_copied_after_the_members_keep_their_events_and_reports(
         assert "reports wait for" not in cluster.run("status").stdout
 
 
+def restore_old_copies(cluster: Cluster) -> None:
+    for peer in cluster.peers:
+        peer.kill()
+    for peer in cluster.peers:
+        shutil.rmtree(peer.directory)
+        shutil.move(f"{peer.directory}.old", peer.directory)
+        assert cluster.run("restore", "--dir", peer.directory).returncode == 0
+    for peer in cluster.peers:
+        peer.restart()
+    wait_for(lambda: cluster.run("status").stdout.startswith("Healthy"), "Healthy", 180)
+
+
 def test_members_that_were_copied_in_turn_need_no_other_order(tmp_path: Path) -> None:
     with Cluster(tmp_path / "cluster") as cluster:
         job = cluster.start("synth", "--job=j", "--virtual", "--workers=2", "--rate=100")
@@ -84,17 +97,34 @@ def test_members_that_were_copied_in_turn_need_no_other_order(tmp_path: Path) ->
             peer.wait_ready()
         job.kill()
 
-        for peer in cluster.peers:
-            peer.kill()
-        for peer in cluster.peers:
-            shutil.rmtree(peer.directory)
-            shutil.move(f"{peer.directory}.old", peer.directory)
-            assert cluster.run("restore", "--dir", peer.directory).returncode == 0
-        for peer in cluster.peers:
-            peer.restart()
-        wait_for(lambda: cluster.run("status").stdout.startswith("Healthy"), "Healthy", 180)
+        restore_old_copies(cluster)
         for peer in cluster.peers:
             assert peer.reports("j")[: len(published)] == published
+
+
+def test_running_jobs_go_on_though_no_copy_has_all_of_their_last_events(tmp_path: Path) -> None:
+    """The first window after the restore has messages that were sent in the window before it."""
+    jobs = ["a", "b", "c", "d"]
+    with Cluster(tmp_path / "cluster") as cluster:
+
+        def await_complete_reports(after: float) -> None:
+            for job in jobs:
+                cluster.wait_for_report(job, lambda report: report["window"] > after and report["complete"], 90)
+
+        for job in jobs:
+            cluster.start("synth", f"--job={job}", "--workers=2", "--rate=100", "--fault=network:worker=1,delay=300ms")
+        for peer in cluster.peers:
+            await_complete_reports(time.time() + 2)
+            published = {job: peer.reports(job) for job in jobs}
+            peer.kill()
+            subprocess.run(["cp", "-a", peer.directory, f"{peer.directory}.old"], check=True)
+            peer.restart()
+            peer.wait_ready()
+
+        restore_old_copies(cluster)
+        await_complete_reports(time.time())
+        for job in jobs:
+            assert cluster.peers[0].reports(job)[: len(published[job])] == published[job]
 
 
 def test_only_the_directories_of_stopped_peers_are_restored(tmp_path: Path) -> None:
