@@ -332,7 +332,8 @@ class Upkeep {
     stage_.tell("all peers are restored");
     backups.ledger.observer = nullptr;
     stage_.ledger = backups.ledger;
-    if (random_.one_in(2)) stage_.ledger.mark_restored();  // the operator may forget `holdup restore`
+    const bool is_told = random_.one_in(2);  // the operator may forget `holdup restore`
+    if (is_told) stage_.ledger.mark_restored();
     is_restored_ = true;
     std::map<std::string, WindowId> latest;
     for (Machine* machine : cluster_.members()) {
@@ -340,10 +341,11 @@ class Upkeep {
       machine->start();
       for (const auto& held : machine->boot()->reports.jobs()) latest[held.job] = std::max(latest[held.job], held.last);
     }
-    // As the manual says. The ledger may name events that were written after their holders' backups.
-    const Machine& oldest = *cluster_.members().front();
-    order_until(peer::Order::give_up, oldest,
-                [&, now = window_at(stage_.world.now())] { return record(oldest).given_up_through >= now; });
+    if (!is_told) {  // the ledger may name events that were written after their holders' backups
+      const Machine& oldest = *cluster_.members().front();
+      order_until(peer::Order::give_up, oldest,
+                  [&, now = window_at(stage_.world.now())] { return record(oldest).given_up_through >= now; });
+    }
     await("Healthy", [&] { return cluster_.healthy(); });
     for (const auto& [job, firsts] : backups.first_reports) {
       const WindowId last = latest[job];
