@@ -50,7 +50,8 @@ The price is a needless listing. If a worker fails in one process, and runs and 
 ### What a tester found
 
 Of 32 stories on real processes, 21 held. Three of the causes are fixed. A relaunch with a fixed `run` and the same blocks was partial for good, which was worse than before. An adoption after a dismissal was ignored. And the network was confirmed beside an ended member of a collective.
-Two are known issues: a successor that sends no messages, and a stray launch during a long cut. Sends to an ended worker do not list it, as they do not show that it ran.
+Fifteen more stories found three more, which are fixed too. A newer process that was cut off was dropped when the older one closed. A coordinator that had scaled to zero was dropped when an executor began. And an adopted process stayed superseded.
+Two of the first are known issues: a successor that sends no messages, and a stray launch during a long cut. Sends to an ended worker do not list it, as they do not show that it ran.
 
 ## Tests that were replaced
 
@@ -69,3 +70,8 @@ Somebody who did not write the change should check these.
 | The simulation's `tenancy.cpp`, and its excuses that a minute had passed or that a close had released a process | A source may leave only if it is dead, dismissed or launched anew. |
 | The simulation reused blocks, and received messages that nobody sent | It does neither. An operator dismisses those that nobody can know of, 20 s after the faults end. |
 | The oracle refused any listing of a failure that a later end had mended | It allows the needless listing above. |
+| The oracle had no cause for a listing by messages | It allows one that is marked `heard`, if the worker lately had unrecorded events and does not run at the window's close. |
+| Three expected failures pinned seeds for 1102, 1104 and 1110 | They are plain seeds now, and no evidence, as they tell other stories. `new_coordinators_test.cpp` has the scripted ones. |
+| `test_upgrade.py` wanted the old run listed for 60 s | A run of 91d9e291 states its process's id, so the relaunch proves its exit sooner. |
+
+A second reader found four of these weaker than they had to be, and they were narrowed: the checker's gap, the simulated operator, the listing by messages, and what counts as a relaunch. Random runs never reuse a block, so only scripted stories and the model cover that.

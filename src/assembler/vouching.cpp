@@ -17,7 +17,7 @@ constexpr std::size_t kVouchesKeptAside = 512;
 WorkerId first_worker(const Vouched& vouched) { return vouched.vouch.first; }
 std::uint64_t end_of_block(const Vouched& vouched) { return std::uint64_t{vouched.vouch.first} + vouched.vouch.count; }
 // Its block is free. It is remembered for a while only in case a coordinator states it again.
-bool is_over(const Vouched& vouched) { return vouched.written_off && vouched.exited; }
+bool is_over(const Vouching::Entry& each) { return each.exited && (each.written_off || !each.is_stated); }
 
 }  // namespace
 
@@ -57,6 +57,7 @@ Vouching::Vouching(const cluster::Run& run, cluster::Vouches known, const cluste
   // One coordinator's close releases no process that another stands by.
   for (const bool released : {true, false}) {
     for (const wire::Vouch& vouch : turnout.vouches) {
+      if (vouch.adopted && !vouch.is_dismissed()) adopted_[vouch.first] = vouch;
       if (vouch.released == released) stated.insert(&learn(known, vouch, start_));
     }
   }
@@ -135,7 +136,8 @@ void Vouching::store(cluster::Run& run, bool is_analysed) const {
   std::vector<Vouched> needed, spent;
   for (Entry each : all_) {
     each.written_off |= ends(each) || (each.exited && each.vouch.released);
-    if (!each.is_known || (is_over(each) && each.vouch.until + wire::kVouchRemembered < close_)) continue;
+    if (!each.is_known || (each.exited && each.written_off && each.vouch.until + wire::kVouchRemembered < close_))
+      continue;
     (each.written_off || (each.exited && !each.is_stated) ? spent : needed).push_back(each);
   }
   const auto keep_latest = [&run](std::vector<Vouched>& vouches, std::size_t most) {

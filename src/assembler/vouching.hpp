@@ -38,6 +38,8 @@ class Vouching {
   std::vector<const Entry*> owed() const;
   // Whether a vouch for the worker stands, or was dismissed within the last minute and its process has not come back.
   bool covers(WorkerId worker) const;
+  // Whether a coordinator says in this window that it has taken over the process with this worker.
+  bool is_adopted(WorkerId worker) const { return wire::find_block(adopted_, worker) != adopted_.end(); }
   // The vouch that says that the process with this worker has been dismissed or released, if it has been.
   const wire::Vouch* dismissal_of(WorkerId worker) const;
   // Whether no later window lists it.
@@ -54,6 +56,7 @@ class Vouching {
   void set_unless_contested(WorkerId worker, bool Entry::*flag);
 
   Nanos start_, close_;
+  std::map<WorkerId, wire::Vouch> adopted_;
   std::vector<Entry> all_;            // by their first workers
   std::vector<std::uint64_t> reach_;  // for each place, where the blocks up to it end
 };

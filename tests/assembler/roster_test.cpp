@@ -63,6 +63,44 @@ TEST_F(Roster, SoDoesASuccessorThatRunsAllItsWorkers) {
   EXPECT_TRUE(is_complete(201));
 }
 
+TEST_F(Roster, AnOlderProcessThatEndsIsNoSuccessor) {
+  add(kPair, {{0}});
+  add(kPair, {{1, 0, 205}}, 205);
+  lose(add(kPair, {{1, 15}}), 4, 500);
+  EXPECT_THAT(at(200).spec.replaced, ElementsAre(1));
+}
+
+TEST_F(Roster, ACoordinatorThatHasDismissedAllItsProcessesStaysOnWhenAnotherBegins) {
+  lose(add(kNamedElastic, {{0}}), 2, 500);
+  add(kNamedElastic, {{20, 50}});
+  tampers[1] = [](FencedWindow& fenced) {
+    fenced.statements.front().vouches = {{10, 10, time_at(0), wire::Dismissal::stopped, time_at(12)}};
+  };
+  EXPECT_THAT(at(200).spec.silent, ElementsAre(0));
+}
+
+TEST_F(Roster, SoDoesAProcessThatANewLaunchAdopts) {
+  lose(add({}, {{10}}), 2, 500);
+  add({}, {{0, 50}});
+  tampers[0] = [](FencedWindow& fenced) { fenced.statements.back().vouches = {{10, 10, time_at(0)}}; };
+  for (int window = 5; window <= 200; ++window) {
+    tampers[window] = [](FencedWindow& fenced) {
+      fenced.statements.back().vouches = {{.first = 10, .count = 10, .began = time_at(50), .adopted = true}};
+    };
+  }
+  EXPECT_THAT(at(200).spec.silent, ElementsAre(10));
+}
+
+TEST_F(Roster, TheLaterOfTwoEndsInOneWindowCanBeTakenBack) {
+  add(kPair, {{0}});
+  add(kPair, {{1, 1, 3}}, 3);
+  const wire::SourceId second = add(kPair, {{1, 5, 8}});
+  tampers[1] = [second](FencedWindow& fenced) {
+    std::ranges::find(fenced.statements, second, &wire::Statement::source)->lives.front().state = LifeState::failed;
+  };
+  EXPECT_THAT(at(1).spec.silent, ElementsAre(1));
+}
+
 TEST_F(Roster, AnOperatorDismissesOnlyTheProcessThatIsNamedAndItMayComeBack) {
   add({}, {{0}});
   lose(add({}, {{7}, {8}}), 2, 20);

@@ -201,12 +201,18 @@ class JobCheck:
             if not linked or after["generation"] < before["generation"]:
                 yield Violation("chain", f"window {after['window']} does not follow window {before['window']}")
             # A job whose sources have all long been silent has no reports until one returns and says what it missed.
-            expired = before["missing"] and not self.is_anyone_owed_after(before["window"])
+            has_left = before.get("expired") or (before["missing"] and self.is_long_silent(before["window"]))
+            expired = has_left and not self.is_anyone_owed_after(before["window"])
             told_from = after.get("missed_from", after["window"]) if expired else after["window"]
             gap = range(before["window"] + 1, told_from)
             yield from self.not_skipped((self.owed_windows if begins else active).intersection(gap), after["window"])
         for first in self.windows[:1]:
             yield from self.not_skipped({window for window in self.owed_windows if window < first}, first)
+
+    def is_long_silent(self, window: int) -> bool:
+        """Whether no process, dead or alive, was heard so lately that reports must go on."""
+        heard = (record["window"] for source in self.sources for record in of_kind(source.records, "acknowledged"))
+        return not any(window - EXPIRY_WINDOWS < each <= window for each in heard)
 
     def is_anyone_owed_after(self, window: int) -> bool:
         """Whether a process runs on that was heard too lately to expire. Its having been replaced is no excuse."""

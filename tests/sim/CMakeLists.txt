@@ -59,7 +59,7 @@ else()
   open_sim_bug(943_late "ms after its seal" --fleet --overload 951000040 1)
   open_sim_bug(943_slow_recovery "waited in vain for a complete report" --fleet --overload 951000014 1)
   seeds(sim_stalled 12 --stalled)
-  # These once never got a complete report again, or listed a vouch for no cause.
+  # These once failed over coordinators, though they tell other stories now.
   add_test(NAME sim_unheard_coordinator COMMAND simulate --overload 1400300064 1)
   add_test(NAME sim_two_coordinators COMMAND simulate --elastic 1400200392 1)
   add_test(NAME sim_needless_doubt COMMAND simulate --elastic 7032 1)

@@ -137,8 +137,8 @@ class Audit {
            segment::peek(segment.sent.view()).checksum == segment.recorded.checksum;
   }
 
-  // A launch has been followed by a new one if another has the job. So has one with no name, or that has let processes
-  // go, if a process may have joined it while none of its members was heard.
+  // A launch has been followed by a new one if another has the job. So has one with no name, or that has let all its
+  // processes go, if a process may have joined it while none of its members was heard.
   void note_relaunches() {
     if (report_ == nullptr) return;
     for (const Process& process : history_.processes) {
@@ -149,15 +149,29 @@ class Audit {
         return other.launch == process.launch && standings_[&other].registered &&
                has_filed(other, [](const Word&) { return true; });
       };
-      const auto is_let_go = [&](const History::Vouch& vouch) {
-        return vouch.coordinator->launch == process.launch && vouch.is_dismissed() && vouch.until <= report_->seal.at;
-      };
-      const bool begins_one = (process.launch.run.empty() || std::ranges::any_of(history_.vouches, is_let_go)) &&
+      const bool begins_one = (process.launch.run.empty() || may_have_let_all_go(process.launch)) &&
                               !standings_[&process].registered && std::ranges::any_of(process.words, may_be_filed) &&
                               std::ranges::none_of(history_.processes, is_heard);
       WindowId& last = relaunched(process.launch);
       if (begins_one || launch() == nullptr || *launch() != process.launch) last = window_;
     }
+  }
+
+  // Whether its coordinators have dismissed or released every process that the cluster surely knows of, and some.
+  bool may_have_let_all_go(const wire::Launch& in) const {
+    std::map<WorkerId, bool> let_go;
+    for (const History::Vouch& vouch : history_.vouches) {
+      const bool is_dismissed = vouch.is_dismissed() && vouch.until <= report_->seal.at;
+      if (vouch.coordinator->launch == in && (is_dismissed || is_remembered(vouch)))
+        let_go[vouch.first] |= is_dismissed;
+    }
+    return !let_go.empty() && std::ranges::all_of(std::views::values(let_go), std::identity());
+  }
+
+  bool is_remembered(const History::Vouch& vouch) const {
+    const auto last = relaunches_.find({vouch.coordinator->launch.run, vouch.coordinator->launch.workers});
+    return was_told(vouch, vouch.began, reports_, window_ - 1) &&
+           (last == relaunches_.end() || last->second < last_closed(*vouch.coordinator, reports_, window_ - 1));
   }
 
   WindowId& relaunched(const wire::Launch& in) { return relaunches_[{in.run, in.workers}]; }
@@ -592,6 +606,11 @@ class Audit {
 
   // Whether it has lately sent messages that no report has the sends of. The others' receives may then list it.
   bool ran_unrecorded(WorkerId worker) const {
+    const auto runs_on = [&](const History::SegmentId& id) {
+      return id.second.worker == worker && id.first + 1 == first_slice(window_ + 1) &&
+             !history_.segments.at(id).recorded.final;
+    };
+    if (!report_->heard.contains(worker) || std::ranges::any_of(report_->analysed, runs_on)) return false;
     const auto is_unrecorded = [&](const auto& each) {
       const auto report = reports_.find(window_of(each.first.first));
       return each.first.second.worker == worker &&

@@ -106,6 +106,14 @@ void Job::finish() {
 }
 
 bool Job::may_be_unaccounted_for(WorkerId worker) const {
+  const auto is_running = [](const History::Life& life) {
+    return life.process->stopped == kNever && life.closed == kNever;
+  };
+  const auto was_stated = [](const History::Vouch& dismissed) {
+    return std::ranges::any_of(dismissed.coordinator->words, [&](const History::Word& word) {
+      return word.kind != wire::Statement::Kind::hello && word.filed >= window_at(dismissed.until);
+    });
+  };
   const auto has_vanished = [&](const History::Life& life) {
     const auto is_beside = [&](const History::Process& other) {
       return other.address == life.process->address && other.stopped == kNever;
@@ -113,16 +121,24 @@ bool Job::may_be_unaccounted_for(WorkerId worker) const {
     const auto is_goodbye = [](const History::Word& word) {
       return word.kind == wire::Statement::Kind::goodbye && word.filed;
     };
-    return life.key.worker == worker && std::ranges::none_of(history_.processes, is_beside) &&
-           std::ranges::none_of(life.process->words, is_goodbye);
+    const auto dismisses = [&](const History::Vouch& vouch) {
+      return vouch.covers(worker) && vouch.has_left() && vouch.coordinator->launch == life.process->launch &&
+             was_stated(vouch);
+    };
+    const auto succeeds = [&](const History::Life& other) {
+      return other.key.worker == worker && other.process->launch == life.process->launch && is_running(other) &&
+             other.opened > life.opened + kSliceLength;
+    };
+    return life.key.worker == worker && life.process->launch == present_launch() &&
+           std::ranges::none_of(history_.vouches, dismisses) && std::ranges::none_of(history_.lives, succeeds) &&
+           std::ranges::none_of(history_.processes, is_beside) && std::ranges::none_of(life.process->words, is_goodbye);
   };
   const auto is_unanswered = [&](const History::Vouch& vouch) {
     const auto runs_there = [&](const History::Life& life) {
-      return vouch.covers(life.key.worker) && life.process->launch == vouch.coordinator->launch &&
-             life.process->stopped == kNever && life.closed == kNever;
+      return vouch.covers(life.key.worker) && life.process->launch == vouch.coordinator->launch && is_running(life);
     };
-    return vouch.first == worker && (!vouch.has_left() || vouch.coordinator->stopped != kNever) &&
-           std::ranges::none_of(history_.lives, runs_there);
+    return vouch.first == worker && vouch.coordinator->launch == present_launch() &&
+           !(vouch.has_left() && was_stated(vouch)) && std::ranges::none_of(history_.lives, runs_there);
   };
   return std::ranges::any_of(history_.lives, has_vanished) || std::ranges::any_of(history_.vouches, is_unanswered);
 }

@@ -33,8 +33,8 @@ class Job {
   // Its processes end in good order, and the strays die.
   void finish();
   bool done() const;
-  // Whether a process that had the worker has died with no goodbye and nobody beside it, or was vouched for and never
-  // heard.
+  // Whether the present launch had a process with the worker that died or was never heard, and that no goodbye,
+  // neighbour, coordinator or successor accounts for.
   bool may_be_unaccounted_for(WorkerId worker) const;
   // Whether the window has every worker that is running.
   bool is_counted_in(const cluster::Manifest& manifest) const;

@@ -37,6 +37,7 @@ Report::Report(store::Published report, Seal seal, Nanos published_at)
     missing[worker] = entry["replaced"].error() == simdjson::SUCCESS ? "replaced" : std::string_view(entry["reason"]);
     dropped_by_worker[worker] = number_under(entry, "events");
     if (entry["terminated"].error() == simdjson::SUCCESS) terminated.insert(worker);
+    if (entry["heard"].error() == simdjson::SUCCESS) heard.insert(worker);
   }
   missed = workers_under(json, "missed");
   expired = workers_under(json, "expired");

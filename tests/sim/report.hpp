@@ -30,7 +30,7 @@ struct Report {
   // From its text.
   bool complete = false;
   std::map<WorkerId, std::string> missing;  // with the reason
-  std::set<WorkerId> missed, expired, terminated;
+  std::set<WorkerId> missed, expired, terminated, heard;
   WindowId missed_from = 0;
   std::uint64_t events = 0, refused_events = 0;
   std::map<WorkerId, std::uint64_t> events_by_worker, dropped_by_worker;

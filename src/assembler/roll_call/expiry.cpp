@@ -47,13 +47,20 @@ bool is_ordered_out(const RollCall& call, const Source& known) {
   return std::ranges::any_of(known.workers, [&](WorkerId worker) { return call.before.ordered_out.contains(worker); });
 }
 
-// Whether other processes have opened all its workers since. An elastic run forgets the lives that are over, so an old
-// one may come back as the latest.
-bool has_successors(const Run& run, SourceId id, const Source& known) {
+// Whether other processes have the latest lives of all its workers, and those pass the test.
+bool is_taken_over(const Run& run, SourceId id, const Source& known, auto test) {
   return std::ranges::all_of(known.workers, [&](WorkerId worker) {
     const auto life = run.lives.find(worker);
-    return life != run.lives.end() && life->second.source != id &&
-           (!run.launch.is_elastic() || life->second.state == LifeState::running);
+    return life != run.lives.end() && life->second.source != id && test(life->second);
+  });
+}
+
+// Only a life that began after it did is a successor. An elastic run forgets the lives that are over, so an old one may
+// come back as the latest.
+bool has_successors(const RollCall& call, const Run& run, SourceId id, const Source& known) {
+  return is_taken_over(run, id, known, [&](const LatestLife& life) {
+    return life.began > known.began &&
+           (!run.launch.is_elastic() || life.state == LifeState::running || life.until >= call.start);
   });
 }
 
@@ -63,7 +70,10 @@ class Absence {
   Absence(RollCall& call, const wire::Launch& launch, SourceId id, Source& known)
       : call_(call), run_(std::ranges::find(call.runs(), launch, &Run::launch) - call.runs().begin()), known_(known) {
     const bool is_remembered = run_ < call.runs().size();
-    known.superseded |= is_remembered && has_successors(call.runs()[run_], id, known);
+    if (call.vouchings.contains(run_) && call.vouchings.at(run_).is_adopted(known.workers.front()))
+      known.superseded = false;
+    known.superseded |= is_remembered && has_successors(call, call.runs()[run_], id, known);
+    is_doubled_ = is_remembered && is_taken_over(call.runs()[run_], id, known, [](const LatestLife&) { return true; });
     const auto stays = [&](SourceId other) { return !call.leaves(other); };
     is_relaunched_ = known.superseded || !is_remembered ||
                      (!is_analysed() && std::ranges::none_of(std::views::keys(call.runs()[run_].sources), stays));
@@ -79,7 +89,7 @@ class Absence {
   }
   bool is_relaunched() const { return is_relaunched_; }
   bool is_released() const { return is_dismissed(call_, run_, known_, std::mem_fn(&wire::Vouch::released)); }
-  bool may_be_accused() const { return is_analysed() && !is_relaunched_ && !is_released(); }
+  bool may_be_accused() const { return is_analysed() && !is_relaunched_ && !is_doubled_ && !is_released(); }
 
  private:
   bool is_analysed() const { return run_ == call_.analysed_run; }
@@ -87,7 +97,7 @@ class Absence {
   RollCall& call_;
   std::size_t run_;
   const Source& known_;
-  bool is_relaunched_ = false;
+  bool is_relaunched_ = false, is_doubled_ = false;
 };
 
 void count_silence(const RollCall& call, Source& known) {
@@ -97,14 +107,18 @@ void count_silence(const RollCall& call, Source& known) {
 
 }  // namespace
 
-// If its launch has no name, or has dismissed or released all its processes, a job is launched anew when a process
-// begins while none that is known is heard. Should one of those be heard after all, they were only cut off.
+// If its launch has no name, or its coordinator has closed and let all its processes go, a job is launched anew when a
+// process begins while none that is known is heard. Should one of those be heard after all, they were only cut off.
 void note_relaunches(RollCall& call) {
   for (std::size_t i = 0; i < call.before.runs.size(); ++i) {
     Run& run = call.runs()[i];
     const auto is_dismissed = [](const auto& entry) { return entry.second.vouch.is_dismissed(); };
-    const bool may_be_over =
-        run.launch.run.empty() || (!run.vouches.empty() && std::ranges::all_of(run.vouches, is_dismissed));
+    const auto is_released = [](const auto& entry) { return entry.second.vouch.released; };
+    const bool has_closed =
+        std::ranges::any_of(run.vouches, is_released) ||
+        (call.before.runs[i].sources.empty() && std::ranges::count(call.before.absent, run.launch, &Run::launch) == 0);
+    const bool may_be_over = run.launch.run.empty() ||
+                             (!run.vouches.empty() && has_closed && std::ranges::all_of(run.vouches, is_dismissed));
     bool any_new = false, any_known = false, any_back = false;
     for (const auto& [id, known] : run.sources) {
       if (!call.showings.at(id).is_heard()) continue;
@@ -132,10 +146,8 @@ void stop_waiting(RollCall& call) {
     const auto is_written_off = [&](const wire::Vouch& vouch) { return listed_until(vouch) < call.end; };
     const bool written_off = (call.fenced.deliverable || known.silent_windows > 0) &&
                              (is_dismissed(call, showing.run, known, is_written_off) || is_ordered_out(call, known));
-    const std::uint32_t lease = lease_of(call, id);
-    showing.drops_out = written_off || known.silent_windows >= lease;
+    showing.drops_out = written_off || known.silent_windows >= lease_of(call, id);
     if (!showing.drops_out) continue;
-    known.superseded |= lease < kLeaseWindows && showing.run == call.analysed_run;
     run_of(call.result.table.absent, call.runs()[showing.run].launch).sources[id] = known;
   }
 }

@@ -43,7 +43,8 @@ bool prevails(const RollCall& call, WorkerId worker, const LatestLife& life, con
   const bool breaks_an_end = life.state != LifeState::ended && latest.state == LifeState::ended;
   const bool may_be_stale = !ran_in_window(call, worker, life) && !breaks_an_end && life.began < latest.until;
   if (!runs_on(call, life) && (!is_news(call, life) || may_be_stale)) return false;
-  if (life.is_lost() && latest.is_lost()) return life.until > latest.until;  // either has the worker listed
+  const bool both_ended = life.state == LifeState::ended && latest.state == LifeState::ended;
+  if (both_ended || (life.is_lost() && latest.is_lost())) return life.until > latest.until;  // the listing is the same
   const auto rank = [&](const LatestLife& each) {
     return std::tuple(runs_on(call, each), is_news(call, each), each.state != LifeState::ended);
   };
