@@ -53,6 +53,15 @@ Of 32 stories on real processes, 21 held. Three of the causes are fixed. A relau
 Fifteen more stories found three more, which are fixed too. A newer process that was cut off was dropped when the older one closed. A coordinator that had scaled to zero was dropped when an executor began. And an adopted process stayed superseded.
 Two of the first are known issues: a successor that sends no messages, and a stray launch during a long cut. Sends to an ended worker do not list it, as they do not show that it ran.
 
+### What the simulation found
+
+An end could not be taken back if an earlier life had ended in the same window (plain seed 150). An adoption moved the time from which a process was owed, so it was unlisted until then (`--elastic 7032`).
+The goal of 20,000 fresh seeds was not run, for lack of cores. `--lives` seeds 5239 and 5262 fail on 91d9e291 with "a job sheds with no overload", and `Overload.IsNotABacklogThatShrinksSlowlyBesideAnAbsentWorker` failed twice when only its random draws or messages changed. That is an open fault of the shedder, which the gate's present seeds happen to miss.
+
+### Size
+
+The goal was 500 lines fewer under `src/`, and it was missed. The matching, the doubts and the expiry went. But the count of messages, the order of lives, relaunches and `holdup dismiss` added more.
+
 ## Tests that were replaced
 
 Somebody who did not write the change should check these.

@@ -17,7 +17,9 @@ constexpr std::size_t kVouchesKeptAside = 512;
 WorkerId first_worker(const Vouched& vouched) { return vouched.vouch.first; }
 std::uint64_t end_of_block(const Vouched& vouched) { return std::uint64_t{vouched.vouch.first} + vouched.vouch.count; }
 // Its block is free. It is remembered for a while only in case a coordinator states it again.
-bool is_over(const Vouching::Entry& each) { return each.exited && (each.written_off || !each.is_stated); }
+bool is_over(const Vouching::Entry& each) {
+  return each.exited && (each.written_off || (!each.is_stated && !each.vouch.is_dismissed()));
+}
 
 }  // namespace
 
@@ -42,7 +44,7 @@ Vouched& learn(cluster::Vouches& known, const wire::Vouch& vouch, Nanos window_s
   if (is_back) return each = {.vouch = vouch};
   if (each.vouch.has_left() || (vouch.is_dismissed() && vouch.until < each.vouch.began && each.vouch.adopted))
     return each;
-  if (vouch.adopted != each.vouch.adopted) {
+  if (vouch.serial != each.vouch.serial) {  // an adoption must not move the time from which the process is owed
     std::tie(each.vouch.dismissal, each.vouch.until) = std::pair(vouch.dismissal, vouch.until);
     each.vouch.released = vouch.released;
   } else {

@@ -86,6 +86,18 @@ TEST_F(Coordinated, AProcessThatIsAdoptedAndNeverHeardIsListed) {
   EXPECT_EQ(amiss_through(70), "1: 0 silent, 20 silent, 0 expired; 2-70: 20 silent");
 }
 
+TEST_F(Coordinated, ALaterAdoptionDoesNotUnlistItMeanwhile) {
+  at(1.5);
+  kill(driver);
+  Source& second = take_over();
+  second.vouch(20, 10, true);
+  at(2.5);
+  second.finish();
+  at(6.5);
+  take_over().vouch(20, 10, true);
+  for (int window = 1; window <= 8; ++window) EXPECT_TRUE(report(window).lists(20)) << window;
+}
+
 TEST_F(Coordinated, AProcessMayFinishAfterOneCoordinatorClosedAndTheNextCrashed) {
   Source* last = &driver;
   for (const double time : {1.5, 4.5}) {

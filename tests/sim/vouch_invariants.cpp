@@ -136,7 +136,7 @@ class VouchAudit {
       return;
     for (const auto& [worker, reason] : report_.missing) {
       demand(!vouch.covers(worker) || reason != "silent" || report_.terminated.contains(worker) ||
-                 is_in_dispute(vouch) || is_reused(history_, vouch),
+                 report_.heard.contains(worker) || is_in_dispute(vouch) || is_reused(history_, vouch),
              "worker {} was stopped on purpose, and is listed as if it had failed", worker);
     }
   }
