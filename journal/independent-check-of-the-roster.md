@@ -13,16 +13,16 @@ There were 47 stories of 135 s. The first 32 ran again with all peers down for 2
 | A whole job is cut off for 80 s, and another launch runs for 10 s meanwhile. | The member that stays cut off is forgotten. | A known issue (1302). The rule allows it. |
 | A process briefly opens the workers of one that is cut off. Or a coordinator closes, and its successor does not adopt a cut-off process. | It is forgotten. | The rule counts both as a new launch. |
 | A coordinator dismisses a cut-off process, and its successor adopts it. | The adoption was ignored. | Fixed, and run again. |
-| In a rolling update the new process is heard and then cut off, and the old one closes. | `complete` after 60 s. | Reported to the author. |
-| A job has scaled to zero, its coordinator is cut off, and a new process starts. | `complete` after 60 s. An earlier fix had caused it. | Reported to the author. |
-| With no `run`, a successor adopts a cut-off process. | `complete` after 60 s. | Reported to the author. |
+| In a rolling update the new process is heard and then cut off, and the old one closes. | `complete` after 60 s. | Fixed, and run again. |
+| A job has scaled to zero, its coordinator is cut off, and a new process starts. | `complete` after 60 s. An earlier fix had caused it. | Fixed, and run again. |
+| With no `run`, a successor adopts a cut-off process. | `complete` after 60 s. | Fixed, and run again. |
 
 The first window of a relaunch with no `run` was also `complete` without a process that nobody had yet heard of, as were two windows after an operator dismissed a process that still ran.
 
 ## Ordinary restarts, beside 0.5.0
 
 Of 28 restarts and rescales, 15 had the same partial windows or fewer. Eight had one or two more, mostly because a relaunch's first window lists the members of the job that had closed. Five were partial for good.
-Two of those are fixed, in which a coordinator closed and was launched again with the same `run`. **Three remain:** two in which it was killed and its blocks are used again, and an elastic job with no `run` that is killed and relaunched within one window. 0.5.0 ended those listings after 60 s.
+Three of those are fixed, and all 28 were run again. **Two remain:** a coordinator and its processes that are killed, and launched again with the same `run` and blocks; and an elastic job with no `run` that is killed and relaunched within one window. 0.5.0 ended those listings after 60 s.
 
 Real Dask went through a scale-up, a retirement, a worker behind a firewall, a kill and a relaunch. Both releases listed the same workers in the same windows. Real Spark with dynamic allocation and a relaunch had no partial report in either. Flink, PyTorch and MPI were not run.
 
@@ -33,6 +33,8 @@ Of 31 endings, 25 drew the alert that a user would expect. The others had three 
 - A container whose entry point ran a shell that did not `exec` paged at its stop. It now warns.
 - A crash inside `job | tee log` or `job; echo done` read as a clean end, with no warning. It now warns, where 0.5.0 paged.
 - A segmentation fault after a SIGHUP or SIGTERM that the job had survived read as a stop. It now pages.
+
+The 36 ran again with all peers down as the jobs ended. Four failures then only warned, as the manual says they may, and `why` said of one of them that it had ended. One job that had closed in the outage paged when its wrapper was killed 40 s later.
 
 Twenty-one programs forked, exited from threads and handlers, became daemons, dropped their privileges or ran out of descriptors, with the cluster up, hung and down. Their output and status were as without holdup, except that a signal to the whole group came twice, as the manual says. The longest delay was 2.5 s. A shell's job control was unchanged on a terminal.
 
@@ -50,7 +52,7 @@ A hung disk was drained in 1 to 3 s in four runs, three of them with full quotas
 ## The scripts of the known bugs
 
 Those of 309, 1105, 1198, 1264, 1301, 1302 and 1303 pass, and so does the upgrade of 1304. Its change of token no longer pages, but the script still fails, as the job is unwatched until it restarts.
-1067 and 1183 were not tried in another form. 1305 and 1306 were open.
+Another sequence of steps in the dates (1264) and a drain of stuttering disks (924) pass too. 1067 and 1183 were not tried in another form, nor 1191 on a coroutine's stack. 1305 and 1306 were open when the check began.
 
 ## Replaced tests
 
