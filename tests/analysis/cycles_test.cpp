@@ -84,6 +84,14 @@ std::vector<Json> generating(int windows, const std::function<int(Nanos)>& cost)
   return reports(script, windows);
 }
 
+TEST(UnevenSteps, AHarmThatComesOnceInEachIsNotOverBetweenTwo) {
+  const auto work = [step = 0](WorkerId id, Nanos now) mutable {
+    const bool writes = (step += id == 0 ? 1 : 0) % 45 == 0;
+    return std::vector<Piece>{writes ? Piece{"write", ms(now > ms(30'000) ? 1900 : 90)} : Piece{"solve", ms(40)}};
+  };
+  EXPECT_THAT(answers(Ranks{work, 4}.play(70), 38), Not(Contains("fine none")));
+}
+
 TEST(UnevenSteps, AreJudgedWhole) {
   const std::vector<Json> all = generating(150, [](Nanos now) { return now > ms(120'000) ? 170 : 100; });
   EXPECT_THAT(answers(all, 4, 120), ElementsAre("fine none"));

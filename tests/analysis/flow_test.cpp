@@ -153,6 +153,25 @@ TEST(Flow, InputThatComesEverLaterGetsNoAllClear) {
   EXPECT_THAT(all.back()["verdict"]["text"], HasSubstr("input comes ever later"));
 }
 
+// The source reads three times as fast as the scorers work, until the buffers between them are full.
+TEST(Flow, WhatIsReadIntoBuffersHasNotBeenWorkedThrough) {
+  Script script(3);
+  Nanos now = 0;
+  for (Nanos batch = 0; now < ms(40'000); ++batch) {
+    const auto id = static_cast<WorkerId>(1 + batch % 2);
+    const Nanos taken = batch / 2 * ms(30) + ms(11) * id, room = std::max(now, taken - ms(12'000));
+    if (room > now) script[0].lines.push_back({now, Kind::wait_on, script.op("read"), id});
+    script.run(0, room, "read", 100);
+    now = room + ms(5);
+    script.message(0, now - 1, id, taken);
+    script.run(id, taken, "score", 100);
+    script.add(id, taken + ms(29), Kind::output);
+  }
+  const std::vector<Json> all = reports(script, 39);
+  EXPECT_THAT(answers(all, 0), Each(StartsWith("fine")));
+  EXPECT_NEAR(all.back()["health"]["throughput"], 1, 0.05);
+}
+
 TEST(AllClear, SaysWhatWasMeasuredAndHowTheInputHasChanged) {
   const Pipeline less{.gap = Pipeline::between(ms(25), ms(12'000), kForGood, ms(50))};
   EXPECT_EQ(less.play(15).back()["verdict"]["text"],

@@ -54,7 +54,7 @@ bool is_harmed(const Json& report) {
 
 TEST(LeftTasks, AWorkerWhoseTasksHaveAlwaysTakenSecondsIsNoHarm) {
   const std::vector<Json> all = reports(with_long_tasks_from(0));
-  EXPECT_OPEN_BUG(1196, std::ranges::count_if(std::span(all).subspan(40), is_harmed), 0);
+  EXPECT_EQ(std::ranges::count_if(std::span(all).subspan(40), is_harmed), 0);
 }
 
 TEST(LeftTasks, NorIsOneThatHasBeenAccepted) {
@@ -65,7 +65,7 @@ TEST(LeftTasks, NorIsOneThatHasBeenAccepted) {
     const std::vector<Json> all = reports(windows);
     harmed += std::ranges::count_if(std::span(all).subspan(40), is_harmed);
   }
-  EXPECT_OPEN_BUG(1196, harmed, 0);
+  EXPECT_EQ(harmed, 0);
 }
 
 }  // namespace

@@ -81,7 +81,7 @@ TEST(WakeUps, NorCallsThatAreSlowButForShortBreaks) {
 
 TEST(WakeUps, LongCallsThatGrowByDegreesAreNamedToo) {
   const Lookups creeping{.longer = ms(33), .every = ms(200), .ramp = 120, .usual_call = ms(16)};
-  EXPECT_OPEN_BUG(1197, creeping.answers_from(130), Not(Contains("fine none")));
+  EXPECT_THAT(creeping.answers_from(130), Not(Contains("fine none")));
 }
 
 TEST(WakeUps, ASpellSoonAfterARealFaultIsNoFault) {

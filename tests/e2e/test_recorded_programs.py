@@ -41,11 +41,21 @@ def test_a_hot_key_in_sql_is_named() -> None:
     verdicts = verdicts_of("flink-sql-hot-key")
     assert {(verdict["kind"], verdict.get("worker")) for verdict in verdicts[10:]} == {("skew", 15)}
     assert all(verdict.get("second", verdict)["op"].startswith("IntervalJoin") for verdict in verdicts[10:])
-    assert [verdict.get("confirmed", False) for verdict in verdicts] == [False] * 14 + [True] * 17
+
+
+def test_a_hot_key_that_costs_no_input_stays_a_lead() -> None:
+    """The key matches nothing, so fewer rows come out. But the job works through more records than it did before."""
+    reports = reports_of("flink-sql-hot-key")
+    records = [report["health"]["records"] for report in reports]
+    assert min(sum(records[first : first + 6]) for first in range(8, 25)) > sum(records[2:8])
+    assert not any(report["verdict"].get("confirmed") for report in reports)
 
 
 def test_a_job_that_a_hot_key_has_slowed_is_not_fine() -> None:
-    for report in reports_of("flink-sql-hot-key")[8:]:
+    """The fault's first second is no slower than the two before it."""
+    reports = reports_of("flink-sql-hot-key")
+    assert reports[8]["health"]["records"] > max(report["health"]["records"] for report in reports[6:8])
+    for report in reports[9:]:
         assert report["health"]["state"] == "slower" or report["health"]["throughput"] > 0.85, report["health"]
 
 

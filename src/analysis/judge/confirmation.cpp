@@ -146,23 +146,6 @@ bool may_pass(const Case& now, const Verdict& verdict, const Finding& finding, c
          (claim.is_confirmed() && !claim.witnessed);
 }
 
-// Its workers are slower, but have most of their time to spare. A restart would not bring the job's results back.
-bool cannot_have_halted_the_job(const Case& now, const Verdict& verdict, const Finding& finding) {
-  const auto has_time = [&](PieceId piece) { return of_window(now.members.at(piece.first).busy) < kExplains; };
-  const bool has_no_results = verdict.symptom.throughput == 0 && verdict.next.harm.throughput < kCollapsed;
-  return has_no_results && now.span == 1 && bare_slowness(finding) > 0 && std::ranges::all_of(finding.pieces, has_time);
-}
-
-// A job that works off a backlog loses no time, though its results are late. All of its workers are flat out then, so
-// the path goes to whichever is a little slower or further behind.
-bool only_holds_a_backlog(const Verdict& verdict, const Finding& finding, const Claim& claim) {
-  const Trouble kind = finding.culprit.kind;
-  const bool is_slight =
-      kind == Trouble::skew || (kind == Trouble::slow_worker && finding.slowness < log_of(kSlowestCore));
-  return claim.came_later && claim.named < kLasting && is_slight && !finding.is_fitful() && !finding.certain &&
-         !verdict.falls_behind && verdict.symptom.throughput >= kNotable;
-}
-
 // The job had halted before it was named, and it has next to none of the path.
 bool only_follows_a_halt(const Verdict& verdict, const Finding& finding, const Claim& claim) {
   return claim.came_later && finding.evidence.in_thousandths() && finding.excess < kAllowance &&
@@ -231,14 +214,14 @@ void confirm_findings(const Case& now, Verdict& verdict) {
     if (a_missing_worker_may_explain(now, finding)) {
       claim.lost = std::min(claim.lost, kConfirmed - 1);
     } else if (!claim.is_confirmed()) {
-      const bool inherits =
-          only_holds_a_backlog(verdict, finding, claim) || only_follows_a_halt(verdict, finding, claim);
+      const bool inherits = (verdict.symptom.recovers && claim.came_later && !finding.certain) ||
+                            only_follows_a_halt(verdict, finding, claim);
       claim.lost = add_loss(claim.lost, inherits ? 0 : loss_under(now, verdict, finding));
       if (is_one_of_the_crowd(passed, claim)) claim.lost = std::min(claim.lost, kConfirmed - 1);
     }
     claim.pieces.resize(std::min(claim.pieces.size(), kPiecesInAClaim));
     claim.witnessed |= claim.is_confirmed() && !has_ceased(verdict.next, finding);
-    finding.may_pass = may_pass(now, verdict, finding, claim) || cannot_have_halted_the_job(now, verdict, finding);
+    finding.may_pass = may_pass(now, verdict, finding, claim);
     finding.confirmed = claim.is_confirmed() && !finding.guessed;
   };
   for (Finding& finding : verdict.findings) confirm(finding);

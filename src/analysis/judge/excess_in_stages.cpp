@@ -263,7 +263,10 @@ std::optional<Finding> StageExcess::against_youth(const std::string& op, const L
   // How a phase cuts its work into runs may change as it goes on.
   if (!stage.counts_records && now_.before.phase.longest > 0 && like.has_uneven_runs()) return std::nullopt;
   // Records get dearer as state fills, which does no harm while there is time to spare.
-  if (now_.keeps_up && of_window(like.typical_busy()) < kOne / 3) return std::nullopt;
+  // Long calls that have doubled are latency all the same.
+  const bool has_long_calls =
+      !split_op(op).system.empty() && like.typical_run() >= times(std::max(stage.first_run, kScheduling), kOverdue);
+  if (now_.keeps_up && of_window(like.typical_busy()) < kOne / 3 && !has_long_calls) return std::nullopt;
   const std::int64_t cost = std::min(like.cost.typical, times(stage.usual_cost, kGross));
   const Ratio factor = std::min(ratio(cost, stage.first_cost), ratio(like.typical_run(), stage.first_run));
   const bool crept = stage.usual_cost >= times(stage.first_cost, kMarked);

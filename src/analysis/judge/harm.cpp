@@ -4,25 +4,9 @@
 #include "analysis/judge/phases.hpp"
 #include "analysis/judge/scale.hpp"
 #include "analysis/judge/sequential_test.hpp"
-#include "analysis/window/fetches.hpp"
 
 namespace holdup::analysis {
 namespace {
-
-// A job with fewer outputs or messages may only have come to larger steps. Then it is as busy, and reads as many
-// records.
-Ratio work_lacking(const Case& now) {
-  Ratio busy = 0, usual_busy = 0, read = 0, usual_read = 0;
-  for (WorkerId id = 0; id < now.members.size(); ++id) {
-    const Member& member = now.members[id];
-    if (!member.is_live() || !member.is_whole()) continue;
-    busy += member.busy;
-    usual_busy += member.usual_busy;
-    read += member.usual_records > 0 ? times(records_read(now.seen.workers[id]), kOne * kOne) : 0;
-    usual_read += member.usual_records;
-  }
-  return std::max(beyond(usual_busy, busy), beyond(usual_read, read));
-}
 
 // The part of the job's time that is lost, beyond what a healthy job's measurements would show now and then.
 Ratio harm_beyond_doubt(const Case& now, const Symptom& symptom) {
@@ -37,7 +21,10 @@ Ratio harm_beyond_doubt(const Case& now, const Symptom& symptom) {
                      now.span == 1 && !now.before.harm.swings() &&
                      symptom.throughput <= times(now.before.harm.throughput, kNotable);
   if (symptom.latency || symptom.counted || stays) return symptom.sure_harm;
-  return std::min(symptom.sure_harm, work_lacking(now));
+  // A job with fewer outputs or messages may only have come to larger steps. Then it is as busy, and reads as much.
+  const Ratio intake = intake_of_sources(now);
+  return std::min(symptom.sure_harm,
+                  std::max(beyond(now.totals.usual_busy, now.totals.busy), intake > 0 ? beyond(kOne, intake) : 0));
 }
 
 // The job has lost half of its speed, and no test has had the time to say so. That has to last, unless it is new.
@@ -80,8 +67,11 @@ constexpr Ratio kLoss = percent(70);
 
 // It does markedly less than usual, and not for want of input.
 bool lacks_throughput(const Case& now, const Symptom& symptom) {
-  const bool is_given_less = symptom.keeps_up && !symptom.flow.worked ? !never_kept_up(now) || symptom.told_latency
-                                                                      : symptom.shortfall < kAboutFifth;
+  const Flow& flow = symptom.flow;
+  const bool is_given_less = flow.worked
+                                 ? flow.short_of_input && times(*flow.worked, kNotable) >= now.totals.readers.records
+                             : symptom.keeps_up ? !never_kept_up(now) || symptom.told_latency
+                                                : symptom.shortfall < kAboutFifth;
   return symptom.throughput.value_or(kOne) < kLoss && !is_given_less;
 }
 
@@ -110,17 +100,17 @@ bool is_in_doubt(const Case& now, const Verdict& verdict) {
   if (symptom.unsettled && std::ranges::any_of(verdict.next.tracks, is_gross)) return true;
   if (lacks_throughput(now, symptom) && std::max(*symptom.throughput, verdict.next.harm.throughput) < kLoss)
     return true;
-  if (symptom.counted && symptom.sure_harm >= kAlike && now.before.job.slow_for > 0) return true;
+  // One good step does not end a harm that comes and goes within the job's cycle.
+  const Incident& last = verdict.next.incident;
+  const HarmPast& harm = verdict.next.harm;
+  const bool was_open = last.began != 0 && !last.standing && !(last.finding.certain && now.is_rare(last.finding.op)) &&
+                        last.calm <= std::max(kRateSteps, windows_in(verdict.next.job.cycle));
+  if (was_open && (harm.swings() || verdict.next.job.cycle > 0) && harm.throughput < kLoss && !symptom.keeps_up)
+    return true;
+  if (symptom.counted && symptom.halted.empty() && symptom.sure_harm >= kAlike && now.before.job.slow_for > 0)
+    return true;
   // Without outputs, the first such window may be the beginning of another phase.
-  if (now.before.job.slow_for == 0 && !symptom.since_output) return false;
-  const bool halved = now.is_flat_out() && symptom.throughput.value_or(kOne) <= kAlike;
-  const bool stays_far_below = now.before.job.slow_for > 0 && symptom.below_worst >= kGross &&
-                               times(symptom.throughput.value_or(kOne), kGross) <= kOne;
-  const bool is_being_tested = symptom.below_worst >= kNotable &&
-                               times(symptom.throughput.value_or(kOne), kMarked) <= kOne &&
-                               std::ranges::any_of(verdict.next.tracks, is_half_proven);
-  return symptom.in_doubt || stays_far_below || is_being_tested ||
-         (halved && (symptom.is_unheard_of() || verdict.next.harm.throughput <= kAlike));
+  return symptom.in_doubt && (now.before.job.slow_for > 0 || symptom.since_output);
 }
 
 Verdict::Health health_of(const Case& now, const Verdict& verdict) {
@@ -172,7 +162,9 @@ void settle_figures(const Case& now, Verdict& verdict) {
   }
   const bool is_fine = verdict.health == Verdict::Health::fine;
   const bool dips = is_fine && lacks_throughput(now, symptom);
-  const bool is_steadied = symptom.throughput && verdict.health != Verdict::Health::stopped && (dips || harm.swings());
+  // A stop that is over is no part of an all-clear.
+  const bool swings = harm.swings() && !symptom.of_records && !(is_fine && harm.throughput < kLoss);
+  const bool is_steadied = symptom.throughput && verdict.health != Verdict::Health::stopped && (dips || swings);
   if (is_steadied) symptom.throughput = harm.throughput;
   if (is_steadied && !symptom.latency) symptom.harm = is_fine ? 0 : beyond(kOne, harm.throughput);
   if (verdict.findings.empty() || verdict.next.incident.standing) return;

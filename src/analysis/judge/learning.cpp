@@ -28,6 +28,16 @@ bool began_late(const Case& now) {
   return now.before.lessons == 1 && now.span == 1 && busy >= times(usual, kNotable);
 }
 
+// A young job has not shown its usual while a worker is in a run that its like have already finished.
+bool awaits_a_first_run(const Case& now) {
+  const auto outlasts = [&](const WorkerFacts& worker) {
+    const Nanos running = now.seen.running_for(worker);
+    return running > std::max(now.step, kPatience) && !worker.tasks.empty() &&
+           now.totals.stages.contains(now.seen.ops[worker.last().op]);
+  };
+  return !now.has_past() && now.before.age < kRateSteps && std::ranges::any_of(now.seen.workers, outlasts);
+}
+
 }  // namespace
 
 void learn_window(const Case& now, Verdict& verdict) {
@@ -62,7 +72,7 @@ void learn_window(const Case& now, Verdict& verdict) {
       next.harmed || now.mostly_missing() || verdict.in_interlude || is_excused || verdict.symptom.recovers;
   // A phase may be one long run, whose length is not known until it ends.
   const bool mid_run = verdict.symptom.unsettled && now.seen.total(&WorkerSummary::events) == 0;
-  const bool well = !harmed && !verdict.symptom.in_doubt && !mid_run && now.shows_speed() &&
+  const bool well = !harmed && !verdict.symptom.in_doubt && !mid_run && !awaits_a_first_run(now) && now.shows_speed() &&
                     (!is_suspicious(verdict.symptom, next) || has_begun_nothing(now, next));
   // A job may idle for long before its work begins.
   if (next.lessons == 0 && (now.seen.total(&WorkerSummary::busy) < kWindowLength / 200 || now.is_preparing())) {

@@ -72,8 +72,10 @@ Json briefs_json(const Case& now, const Verdict& verdict, std::span<const Findin
 
 // By what factor throughput would rise. A second finding has only the path to go by.
 Ratio gain_of(const Case& now, const Verdict& verdict, const Finding& finding) {
-  if (finding.certain || !is_saturated(now) || verdict.health == Verdict::Health::stopped) return 0;
   const bool is_verdict = &finding == verdict.findings.data();
+  const bool has_lost_throughput = is_verdict && verdict.symptom.slowdown >= kAllowance;
+  if (finding.certain || !(has_lost_throughput || is_saturated(now)) || verdict.health == Verdict::Health::stopped)
+    return 0;
   if (is_verdict && verdict.health == Verdict::Health::fine && !verdict.next.incident.standing) return 0;
   return ratio(kOne, is_verdict ? verdict.next.incident.pace : kOne - std::min(finding.excess, kFlatOut));
 }

@@ -5,19 +5,22 @@ namespace {
 
 constexpr std::size_t kYieldsKept = 8;
 
-// A stage whose records come in bursts, as after a window, says nothing of how much input has been worked through.
-bool follows_input(const Yield& yield) { return yield.windows >= kLeastPast && yield.unrest < kExplains; }
+// A stage whose records come in bursts, as after a window, says nothing of how much input has been worked through. One
+// that has hardly ever had time to spare sets the job's pace, however uneven that is.
+bool follows_input(const Yield& yield) {
+  return yield.windows < kTrustAfter ? yield.last > 0 : yield.unrest < kExplains;
+}
 
 // Input may wait before a stage that has no time to spare, or anywhere while messages are not taken.
 bool may_have_a_queue(const JobTotals& totals, const StageTotals& stage) {
-  return stage.busiest >= kFlatOut || times(totals.received, kNotable) < totals.sent;
+  return stage.busiest >= kFlatOut || times(totals.received, kNotable) < totals.sent || totals.received == 0;
 }
 
-// Most stages take one record for each that is read. The sums then differ only by what the buffers hold.
+// A stage is taken to have one record for each that is read, until it is seen to have markedly more or fewer.
 std::int64_t as_input(std::int64_t records, const Yield& yield) {
-  const bool one_for_one =
-      std::abs(yield.read - yield.records) <= scale(yield.read, kRateSteps, std::max(yield.windows, 10));
-  return one_for_one ? records : scale(records, yield.read, yield.records);
+  const auto [less, more] = std::minmax(yield.read, yield.records);
+  const bool differs = yield.windows >= kLeastPast && less > 0 && more > times(less, kNotable);
+  return differs ? scale(records, yield.read, yield.records) : records;
 }
 
 // The input that the slowest stage with a queue has worked through, if there is one.
@@ -26,14 +29,14 @@ std::optional<std::int64_t> through_the_queues(const JobTotals& totals, const Fl
   for (const auto& [op, yield] : past.yields) {
     const auto found = totals.stages.find(op);
     const StageTotals stage = found == totals.stages.end() ? StageTotals() : found->second;
-    if (follows_input(yield) && yield.records > 0 && may_have_a_queue(totals, stage))
+    if (follows_input(yield) && may_have_a_queue(totals, stage))
       least = std::min(least.value_or(kMaxAmount), as_input(stage.records, yield));
   }
   return least;
 }
 
-// A queue cannot grow for long once it holds the readers back.
-void learn_yields(const JobTotals& totals, bool readers_are_held, FlowPast& past) {
+// Buffers may hold half a minute of input, so a stage's records are set beside it only while the stage has no queue.
+void learn_yields(const JobTotals& totals, std::int64_t worked, FlowPast& past) {
   std::erase_if(past.yields,
                 [](const auto& yield) { return yield.second.records < kMemory && yield.second.last == 0; });
   for (const auto& [op, stage] : totals.stages) {
@@ -43,15 +46,13 @@ void learn_yields(const JobTotals& totals, bool readers_are_held, FlowPast& past
     const auto found = totals.stages.find(op);
     const StageTotals stage = found == totals.stages.end() ? StageTotals() : found->second;
     const std::int64_t last = std::exchange(yield.last, stage.records);
-    if (may_have_a_queue(totals, stage) && !readers_are_held) continue;
+    if (may_have_a_queue(totals, stage)) continue;
     const Ratio change =
         stage.records == 0 ? kOne : beyond(std::max(last, stage.records), std::min(last, stage.records));
     yield.windows = std::min(yield.windows + 1, kMemory);
     yield.unrest += (change - yield.unrest) / yield.windows;
-    // The first window fills the buffers.
-    if (yield.windows == 1) continue;
     yield.records = bounded(yield.records - yield.records / kMemory + stage.records);
-    yield.read = bounded(yield.read - yield.read / kMemory + totals.readers.records);
+    yield.read = bounded(yield.read - yield.read / kMemory + worked);
   }
 }
 
@@ -65,7 +66,7 @@ void measure_backlog(const JobTotals& totals, FlowPast& past, Flow& flow) {
   if (past.backlog >= 0) {
     const std::int64_t in_hand = readers.records / kManyRuns;
     flow.backlog = past.backlog;
-    flow.short_of_input = (all_rest || readers.held == 0) && totals.input.least <= in_hand;
+    flow.short_of_input = all_rest && totals.input.least <= in_hand;
     flow.caught_up = past.backlog <= in_hand;
     flow.on_backlog = !flow.caught_up || before > in_hand;
     if (before >= 0) flow.demand = std::max<std::int64_t>(0, readers.records + past.backlog - before);
@@ -82,7 +83,7 @@ void measure_work(const Case& now, FlowPast& past, Flow& flow) {
   const JobTotals& totals = now.totals;
   const std::int64_t read = totals.readers.records;
   const std::optional<std::int64_t> through = through_the_queues(totals, past);
-  flow.drains = through > times(read, kNotable) && (past.queued > 0 || past.recovering > 0);
+  flow.drains = through > times(read, kNotable) && totals.readers.held == 0 && (past.queued > 0 || past.recovering > 0);
   // Readers that are already held back have filled the buffers unseen, and read in fits and starts.
   const bool were_filled = totals.readers.held > 0 && now.before.age >= kTrustAfter;
   if (past.queued < 0) past.queued = were_filled ? kLeastPast * through.value_or(0) : 0;
@@ -107,12 +108,7 @@ Flow measure_flow(const Case& now, FlowPast& past) {
   if (read == 0 && !now.before.job.series.contains("records")) return flow;
   measure_work(now, past, flow);
   flow.drains |= flow.on_backlog && flow.demand && times(*flow.demand, kNotable) < read;
-  // A fault may multiply the records.
-  const bool knows_them =
-      std::ranges::any_of(past.yields, [](const auto& one) { return one.second.windows >= kTrustAfter; });
-  const bool is_suspect = now.before.harmed || now.before.job.slow_for > 0;
-  if (read > 0 && !(is_suspect && knows_them && flow.worked >= read))
-    learn_yields(totals, totals.readers.held > 0 || flow.on_backlog, past);
+  if (flow.worked > 0) learn_yields(totals, *flow.worked, past);
   return flow;
 }
 

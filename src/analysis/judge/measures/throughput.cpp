@@ -109,7 +109,9 @@ void measure_stream(const Case& now, Nanos horizon, FlowPast& past, Symptom& sym
   symptom.throughput = symptom.of_records = change->factor;
   symptom.shortfall = beyond(kOne, done);
   symptom.below_worst = ratio(change->least, rate + spared + 1);
-  pace.slower = change->unusual == kOne ? kOne : std::max(kOne, ratio(kOne, done));
+  // The past's worst windows excuse others like them, but not a pace that stays as low.
+  const bool is_chance = change->unusual == kOne && times(now.before.harm.throughput, kMarked) > kOne;
+  pace.slower = is_chance ? kOne : std::max(kOne, ratio(kOne, done));
   pace.load = std::max(kOne, change->factor);
 }
 

@@ -6,6 +6,25 @@
 namespace holdup::analysis {
 namespace {
 
+bool is_reader(const Member& member, const WorkerFacts& worker) {
+  return !member.receives && !member.entries.known && (member.source || member.heard.known || worker.vitals.backlog);
+}
+
+// Where readers never count their records, the workers that they feed do so for them.
+std::int64_t records_from_readers(const Observation& seen, std::span<const Member> members) {
+  const auto is_from_a_reader = [&](const WorkerSummary& slice) {
+    return slice.partner < members.size() && is_reader(members[slice.partner], seen.workers[slice.partner]);
+  };
+  std::int64_t records = 0;
+  for (const WorkerId id : seen.ids()) {
+    const WorkerFacts& worker = seen.workers[id];
+    if (is_reader(members[id], worker) && members[id].usual_records > 0) return 0;
+    if (members[id].receives && std::ranges::any_of(worker.slices, is_from_a_reader))
+      records = bounded(records + records_read(worker));
+  }
+  return records;
+}
+
 void add_backlog(const Observation& seen, WorkerId id, BacklogTotals& input) {
   const WorkerFacts& worker = seen.workers[id];
   if (input.count++ == 0 || worker.vitals.backlog > seen.workers[input.fullest].vitals.backlog) input.fullest = id;
@@ -86,14 +105,14 @@ JobTotals add_up(const Observation& seen, std::span<const Member> members) {
       continue;
     }
     if (member.is_alive()) add_time(member, worker, totals);
-    const bool reads =
-        !member.receives && !member.entries.known && (member.source || member.heard.known || worker.vitals.backlog);
-    if (!reads) {
+    if (!is_reader(member, worker)) {
       add_stages(seen, member, worker, totals);
     } else if (member.is_alive()) {
       add_reader(seen, worker, totals.readers);
     }
   }
+  if (totals.readers.count > 0 && totals.readers.records == 0)
+    totals.readers.records = records_from_readers(seen, members);
   totals.cycle = std::max(quantile(std::move(outputs), 0), median(std::move(entries)));
   return totals;
 }
