@@ -41,23 +41,23 @@ Each has a paragraph of its own, so that changes to two of them merge. When you 
 
 **1310.** A healthy Flink job with asynchronous I/O is called a slow network whenever it is flat out. [Fixed](../where-the-harm-is.md). `user-pay-warm-up-*` no longer blames the network, but still fails on unconfirmed leads.
 
-**1311.** A healthy job that starts with a backlog pages as `starved`. Open.
+**1311.** A healthy job that starts with a backlog pages as `starved`. [Fixed](../demand-and-capacity.md) where the sources tell a backlog or event times.
 
-**1312.** A job that is speeding up is given a tenth of its usual throughput, and an absurd gain from more workers. Open.
+**1312.** A job that is speeding up is given a tenth of its usual throughput, and an absurd gain from more workers. [Fixed](../demand-and-capacity.md).
 
-**1313.** A restart of a healthy machine is advised while a job catches up, or after the fault has ended. Open.
+**1313.** A restart of a healthy machine is advised while a job catches up, or after the fault has ended. [Fixed](../demand-and-capacity.md) for catching up. A tester saw the advice outlast a frozen machine by six seconds with the judge before that fix, and that is open.
 
 **1314.** The verdict hops among workers that share a disk, a process or a host. [Fixed](../where-the-harm-is.md) for the four traces. A drill on a stalling RocksDB still has short leads.
 
-**1315.** More input is taken for a fault, and pages, though the job keeps up. Open.
+**1315.** More input is taken for a fault, and pages, though the job keeps up. [Fixed](../demand-and-capacity.md).
 
-**1316.** A window is judged alone though the step is longer, which gives false pages and false all-clears. Open.
+**1316.** A window is judged alone though the step is longer, which gives false pages and false all-clears. [Fixed](../demand-and-capacity.md) from a job's second output on.
 
 **1317.** The verdict is `unexplained` beside one stage that has the whole path. [Fixed](../where-the-harm-is.md).
 
 **1318.** A stage with too few tasks gets an all-clear, or advice to add workers, while most slots idle. [Fixed](../where-the-harm-is.md).
 
-**1319.** All-clears while checkpoints fail, while an executor has been throttled from the start, and while input comes ever later. The checkpoints are [fixed](../flink-measures.md), and so is [the executor](../where-the-harm-is.md), from its first task on. The rest is open.
+**1319.** All-clears while checkpoints fail, while an executor has been throttled from the start, and while input comes ever later. The checkpoints are [fixed](../flink-measures.md), and so is [the executor](../where-the-harm-is.md), from its first task on, and [the late input](../demand-and-capacity.md).
 
 **1320.** One host's slow network card is put down to the whole network, or to other hosts. [Fixed](../tcp-between-hosts.md) for TCP, by a new measurement. Over RDMA it is a lead that says what was not measured.
 
@@ -65,7 +65,9 @@ Each has a paragraph of its own, so that changes to two of them merge. When you 
 
 **1322.** Flink's waits in delta joins, keyed asynchronous look-ups and asynchronous state are recorded as work. Fixed: [what the Flink agent did not measure](../flink-measures.md).
 
-**1323.** An elastic job that has just grown is "losing 0%" at 74% of its throughput. Open.
+**967, 1003, 1122 and 1195 to 1197** are [fixed](../demand-and-capacity.md#smaller-bugs) in their scripted tests. Their scripts on real processes have not been run again.
+
+**1323.** An elastic job that has just grown is "losing 0%" at 74% of its throughput. [Fixed](../demand-and-capacity.md).
 
 **1330.** After an outage the present waits behind the backlog, for up to several minutes. Open.
 
@@ -104,8 +106,8 @@ These are open, the worst of each kind first.
 
 | bug | what is left |
 |---|---|
-| 343, 344, 348, 960, 963, 1002, 1003, 1064, 1121, 1195, 1197, 1242 | False all-clears or clean ends: small or gradual losses, an elastic job's lost sinks, 344's cut in SQL and its stop under high availability, mpi4py's `sys.exit` and `finally`, two forms of Flink's requests, and Dask keys that name a tenant. |
-| 331, 332, 334 to 337, 339 to 342, 345, 346, 519, 812, 964, 965, 967, 977, 1027, 1040, 1122, 1185, 1196 | Wrong or late answers, and pages for healthy jobs. Two of 96 traces miss the bar. 1185 is [fixed for work that is marked](../planned-work.md). No fix of 1122 or 1196 has been tried. |
+| 343, 344, 348, 960, 963, 1002, 1064, 1121, 1242 | False all-clears or clean ends: small or gradual losses, 344's cut in SQL and its stop under high availability, mpi4py's `sys.exit` and `finally`, a Flink service that hangs from its first request, and Dask keys that name a tenant. |
+| 331, 332, 334 to 337, 339 to 342, 345, 346, 519, 812, 964, 965, 977, 1027, 1040, 1185 | Wrong or late answers, and pages for healthy jobs. Two of 96 traces miss the bar. 1185 is [fixed for work that is marked](../planned-work.md). |
 | 1244 | Very short Dask tasks with keys of their own are slowed, which has no expected failure. |
 | 1120 | A closed standard stream looks open. |
 | 314, 319, 321 to 325, 327 to 330, 624, 628, 943 | Late reports and needless shedding. 322 to 325 and 327 to 329 have not been run again. 318 did not show. |
