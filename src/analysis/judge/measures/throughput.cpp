@@ -139,7 +139,9 @@ Ratio records_in_lock_step(const Case& now, Nanos horizon, Past& next, Symptom& 
   const auto stage = next.stages.find(largest->first);
   const std::int64_t size = stage == next.stages.end() ? 0 : Like(stage->second).size.typical;
   // A stage that merges or logs has a few records in each step, however large the others' runs become.
-  const bool has_larger_runs = against_past(now, symptom, "run size", size).value_or(Shift()).factor >= kMarked;
+  // The new size becomes the median before that stage's lower rate does, so it is held against the least as well.
+  const Shift runs = against_past(now, symptom, "run size", size).value_or(Shift());
+  const bool has_larger_runs = runs.factor >= kMarked || (runs.least > 0 && size >= times(runs.least, kMarked));
   const std::int64_t few = has_larger_runs ? times(usual(*largest), kLeastActive) : 0;
   Ratio least = kOne;
   for (auto& [op, windows] : past.records) {
