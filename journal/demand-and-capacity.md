@@ -42,7 +42,22 @@ Each row is the difference between two successive builds on the 118 traces, or o
 | No all-clear between turns | The slow file system and the long rollouts lost their 1 and 3 false all-clears, which are now `unknown`. | Those windows name nothing. |
 | A gain wherever throughput was lost | A quota on a paced job got 1.34 for a true 1.35, where it had none. | |
 
-RESULTS
+In all, with everybody's changes, so not all of the gain is this work's:
+
+| | The release | Now |
+|---|---|---|
+| Of 118 traces, those that fail | 24 | 8 |
+| False alarms in them | 743 | about 93 |
+| Windows that are firmly wrong | 48 | 0 |
+| Healthy seconds called harmed | 618 | about 119 |
+| All-clears with a throughput under 70% | 118 | 32 |
+
+Two more comparisons are of an earlier build, halfway through the table of changes.
+On 15 recordings of drills, false alarms fell from 380 to 123 in 1,911 windows.
+On 1,500 simulated jobs (`--mixed --tell 50 --first-seed 170000000`), right windows went from 98.1% to 98.3%, and false spells from 5.94 to 6.20 in a healthy hour.
+
+`user-sql-healthy` fails on its last three windows, where a machine is named. `user-sql-mild-quota` fails as it did in the release.
+The files in `public/` were not compared again. Of the new tests, only those that were open bugs have been seen to fail on the release.
 
 ## What failed, and wrong guesses
 
@@ -59,7 +74,7 @@ RESULTS
 ## Rules that are gone
 
 The weight of a step and the first size of runs; the excuse for watermarks that merge; the allowance for sources that read all there is; the rule that a backlog confirms no slight finding, and the one for restarts in a job with no results; and three of the reasons for `unknown`.
-That is less than was added. The judge has LINES lines with everybody's changes, against a goal of under 10,800. Recesses, lulls, phases and the three trackers of a backlog's growth are the large pieces that remain. No trial without them was made.
+That is less than was added. The judge has about 12,500 lines with everybody's changes, against a goal of under 10,800. Recesses, lulls, phases and the three trackers of a backlog's growth are the large pieces that remain. No trial without them was made.
 
 ## The upgrade
 

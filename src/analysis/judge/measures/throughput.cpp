@@ -136,11 +136,11 @@ Ratio records_in_lock_step(const Case& now, Nanos horizon, Past& next, Symptom& 
   if (past.records.empty()) return 0;
   const auto usual = [&](const auto& stage) { return usual_of(now, "records of " + stage.first); };
   const auto largest = std::ranges::max_element(past.records, {}, usual);
-  const auto stage = next.stages.find(largest->first);
+  const auto stage = usual(*largest) > 0 ? next.stages.find(largest->first) : next.stages.end();
   const std::int64_t size = stage == next.stages.end() ? 0 : Like(stage->second).size.typical;
   // A stage that merges or logs has a few records in each step, however large the others' runs become.
   // The new size becomes the median before that stage's lower rate does, so it is held against the least as well.
-  const Shift runs = against_past(now, symptom, "run size", size).value_or(Shift());
+  const Shift runs = size > 0 ? against_past(now, symptom, "run size", size).value_or(Shift()) : Shift();
   const bool has_larger_runs = runs.factor >= kMarked || (runs.least > 0 && size >= times(runs.least, kMarked));
   const std::int64_t few = has_larger_runs ? times(usual(*largest), kLeastActive) : 0;
   Ratio least = kOne;
