@@ -58,6 +58,14 @@ Two of the first are known issues: a successor that sends no messages, and a str
 An end could not be taken back if an earlier life had ended in the same window (plain seed 150). An adoption moved the time from which a process was owed, so it was unlisted until then (`--elastic 7032`).
 The goal of 20,000 fresh seeds was not run, for lack of cores. `--lives` seeds 5239 and 5262 fail on 91d9e291 with "a job sheds with no overload", and `Overload.IsNotABacklogThatShrinksSlowlyBesideAnAbsentWorker` failed twice when only its random draws or messages changed. That is an open fault of the shedder, which the gate's present seeds happen to miss.
 
+### A failure after a successor's end
+
+`--elastic 5800058` and `--overload 1799562573010` gave false `complete` reports for one cause, and the oracle was right. A process runs a worker on, while a spare opens it, ends it and leaves. Then the first life fails. The cluster had heard of it first, and it ran at no later window's close that the cluster saw, so the spare's end stood. The model misses this because its lives never overlap.
+
+My first fix let any failure prevail over an end with an earlier time. Both seeds passed, but a living process states its failure again in every watermark, so after a step of the clock a mended failure would come back. Now the times count only while the failure is later than all that had been heard of its source. That leaves 1352.
+
+`--fleet --elastic 1799562573008` fails only without the change that keeps owing an adopted process and remembers a dismissed one, and is now in the gate.
+
 ### Size
 
 The goal was 500 lines fewer under `src/`, and it was missed. The matching, the doubts and the expiry went. But the count of messages, the order of lives, relaunches and `holdup dismiss` added more.

@@ -87,6 +87,12 @@ Each has a paragraph of its own, so that changes to two of them merge. When you 
 
 **1338.** `scripts/package` silently leaves the jars out. The Flink build fails with `FLINK_HOME` at 1.20.1. The library does not load on older systems. Open.
 
+**1351.** A worker that ran on beside a successor, and failed after that had ended, was not listed. It came with the new order of lives, and was never released. [Fixed](../one-rule-for-complete.md#a-failure-after-a-successors-end), with `sim_failure_after_a_spares_end`, `sim_end_taken_back_after_a_spares` and two tests of `Roster`.
+
+**1352.** By reading, the same worker stays unlisted if it first ends, and takes that end back only after the cluster has heard later from its process. The failure keeps the end's time, so it looks like an old one. No seed is known. Open.
+
+**1353.** The simulation's slow links stay busy after an overload has ended, so `--fleet --overload 1799562573050` waits in vain for a complete report. One request of 195 segments reserves its link for over a minute, and neither its timeout nor `Overload::end` frees that. The seed passes if the links are freed, and so does that of `sim_open_943_slow_recovery`. This is a fault of the simulated network. Open, with `sim_open_1353_links_stay_busy`.
+
 ## The bugs of 2a8abeb7
 
 These are fixed, each as the file with its number says. Bugs from 700 on were found in the work since 2a8abeb7, and 780, 784, 801, 806, 813, 815 to 819, 821, 824 to 826, 1001, 1011, 1016, five of 1020 to 1029, 1060 to 1065, 1120, 1182, 1191, 1192, 1194, 1240, 1241, 1243, 1244, 1263 and 1264 were caused by it. So were some of 1100 to 1112, whose file says which.

@@ -203,6 +203,19 @@ TEST_F(Roster, ButAWorkerThatRunsOnToItsEndOutlastsTheFailureOfADouble) {
   EXPECT_TRUE(is_complete(12));
 }
 
+TEST_F(Roster, AWorkerThatRunsOnUnheardAndFailsOutlastsTheEndOfADouble) {
+  lose(add(kPair, {{0}, {1, 0, 43, LifeState::failed}}), 2, 4);
+  add(kPair, {{1, 25, 29}}, 29);
+  EXPECT_THAT(at(5).spec.silent, ElementsAre(1));
+  EXPECT_THAT(at(70).spec.silent, ElementsAre(1));
+}
+
+TEST_F(Roster, SoDoesOneThatFailsLaterInTheSameWindow) {
+  add(kPair, {{0}, {1, 0, 29, LifeState::failed}});
+  add(kPair, {{1, 22, 25}}, 25);
+  EXPECT_THAT(at(3).spec.silent, ElementsAre(1));
+}
+
 TEST_F(Roster, AFailureDoesNotOutlastALaterEnd) {
   add(kPair, {{0}, {1, 0, 22, LifeState::failed}});
   skew(add(kPair, {{1, 24, 27}}, 27), -15, 3);
