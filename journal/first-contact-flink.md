@@ -100,3 +100,17 @@ Windows are given by their last four digits.
 ## For the next attempt
 
 Half of the flat-out rate leaves a paced job so much room that 6 of its 17 faults were mild, among them two of the three lasting ones. Use about two thirds, or more runs that are flat out.
+
+## The same recordings under the new measures
+
+`bench/drills/run.py --grade` with f7a2ee40. This is no longer first contact, as the judge's authors had heard what went wrong. Pages and delays are still those of the live runs.
+
+| mark | at first contact | regraded |
+|---|---|---|
+| named for good in 10 s | 14 of 17 | 14 of 17 |
+| first suspect in 3 s | 9 of 17 | 9 of 17 |
+| seconds of advice to restart a healthy machine | 6 | 2 |
+| healthy seconds confirmed; with a lead or `unknown` | 21.1%; 2.0% | 0.0%; 0.1% |
+| gain given; its error at the median and the 90th percentile | 11 of 13; 34%, 464% | 13 of 13; 6.7%, 23% |
+
+The misses moved. The failing checkpoints of `meters` are now named in 0.6 s, and the long headers of `attribution` no longer stay named.

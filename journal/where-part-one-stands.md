@@ -1,0 +1,36 @@
+# Where the bugs of 0.5.0 stand
+
+These figures are of f7a2ee40.
+
+## Recordings
+
+Of the 118 graded traces, 8 fail, against 24 with 0.5.0. No window is firmly wrong.
+
+| trace | result | why |
+|---|---|---|
+| `user-pay-checkpoints-fail`, `user-ddp-slow-card`, `user-pay-flat-out-packet-loss` | 0 right | They lack the new measurements. New recordings of each fault are named. |
+| `user-sql-mild-quota` | 13 of 21 right, 8 all-clears | 0.5.0 had 5 right, 13 wrong and no all-clear. The work on the place of a harm alone gave 20 right, and the new measure of throughput took that to 17 and then 13. It is not traced. |
+| `user-etl-slow-host-from-the-start` | 42 of 51 right, 9 all-clears | |
+| `user-pay-warm-up-*`, `user-sql-healthy-*` | 3 false alarms each | |
+| `dask-long-task-has-seceded` | 72 false alarms | It is as in 0.5.0. |
+
+## Goals of size that were missed
+
+`src/` was to lose 1,500 lines for the roster, the exits and the stored data together, and lost about 240: the deletions were real, but the launcher, the paging rule and the roster's statements took their place.
+The judge was to end under 10,800 lines, and has 12,620. Of 26 rules that were switched off in turn, only four could go.
+
+## The gate and the soak
+
+The gate's first whole run was at e96637a4, on 28 cores that builds and other tests shared. It took 24 minutes and 419 of CPU, and 34 of 6,826 tests failed.
+All but three of those had a cause that was mended. Of the three, one needed a flood to arrive within the grace, and that assertion went to the soak. In `test_a_split_job_loses_a_holder` the starved peers shed.
+`test_a_source_whose_splits_are_paused_waits_for_no_system[1.20.1]` timed out, and its trace had been overwritten. It was not traced.
+
+`scripts/soak --short releases seeds faults` ran at a4359498, on ten busy cores.
+
+| part | result |
+|---|---|
+| `releases` | 16 of 17. The upgrade from 0.5.0 expected 60 s of listing, but that library states its process's id, so the relaunch proves its exit. The test now allows that for 0.5.0 alone. |
+| `seeds` | 897 of 900. The list of bugs has the three. |
+| `faults` | It was stopped for the gate after 7 of 24 scenarios, which all passed. |
+
+The parts `live`, `timed`, `tsan`, `files`, `fuzz` and `drills` have not been run.
