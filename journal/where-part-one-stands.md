@@ -34,3 +34,5 @@ All but three of those had a cause that was mended. Of the three, one needed a f
 | `faults` | It was stopped for the gate after 7 of 24 scenarios, which all passed. |
 
 The parts `live`, `timed`, `tsan`, `files`, `fuzz` and `drills` have not been run.
+
+The second whole run was at f7a2ee40, from a clean clone on 28 cores, with the compiler's cache of the first. All 6,872 tests passed, in 16 minutes 37 s and 390 minutes of CPU. No run has had an empty cache and a quiet machine.

@@ -93,6 +93,12 @@ Each has a paragraph of its own, so that changes to two of them merge. When you 
 
 **1353.** The simulation's slow links stay busy after an overload has ended, so `--fleet --overload 1799562573050` waits in vain for a complete report. One request of 195 segments reserves its link for over a minute, and neither its timeout nor `Overload::end` frees that. The seed passes if the links are freed, and so does that of `sim_open_943_slow_recovery`. This is a fault of the simulated network. Open, with `sim_open_1353_links_stay_busy`.
 
+**1354.** In Spark and Dask, none of four network faults stayed named: the verdict turned to `slow_worker` or `starved`. Open, with no test yet. [The drills](../first-contact-spark-and-pytorch.md) found this and the next two.
+
+**1355.** After 15 s, a frozen Spark executor became a confirmed `slow_dependency` on another machine. Open, with no test yet.
+
+**1356.** A report said that TCP lost 5768.7% of its packets. Open, with no test yet.
+
 ## The bugs of 2a8abeb7
 
 These are fixed, each as the file with its number says. Bugs from 700 on were found in the work since 2a8abeb7, and 780, 784, 801, 806, 813, 815 to 819, 821, 824 to 826, 1001, 1011, 1016, five of 1020 to 1029, 1060 to 1065, 1120, 1182, 1191, 1192, 1194, 1240, 1241, 1243, 1244, 1263 and 1264 were caused by it. So were some of 1100 to 1112, whose file says which.
