@@ -22,7 +22,7 @@ Each of these is a field at an end, so none needs a new version. They are settle
 | need | settled as |
 |---|---|
 | A job's key is its team and its name | The library sends only the name. The peer takes the team from the token in the greeting, which is opaque to the library. So a job cannot claim another team, and a library needs no change for teams. |
-| A default name that another program has | `Hello` gains `program`, which is set only if the name is a default. `Hello::Reply` gains `job`, the name that the cluster gave. The library uses that from then on. |
+| A default name that another program has | A request of its own, `ClaimName`, before any hello. [Default names](default-names.md) says why it did not become a field of `Hello`. |
 | Redirects to a cell | `Hello::Reply` and `Locate::Reply` gain `cell`, the addresses of the job's peers, with `retry` and no spans. The library then asks those, and returns to its seeds if none answers. A running job never moves, so no segment is redirected. |
 | A job that does not fit | `retry` with `over_limit` and the reason, as for too many workers today. |
 | Watermarks by range | `Split` gains a flag that sends each watermark to the shards of its workers. `Locate` gains a flag by which a library says that it can. A job is only split so if all its sources have said it. |

@@ -44,6 +44,9 @@ typedef struct holdup_options {
   /* For a caller that shows holdup_error and holdup_problem itself. Otherwise the library says on standard error, once
    * for each reason, why a job cannot be opened or its events are turned away. HOLDUP_QUIET=1 does the same. */
   int quiet;
+  /* Set it if `job` is only a default, which unrelated programs may share, to what tells this program from those, such
+   * as its path. A launch then displaces no other, but is recorded as JOB~2, JOB~3 and so on. A relaunch keeps that. */
+  const char* program;
 } holdup_options;
 
 /* Counts of run, wait, send, recv and output events. The first is always the sum of the others. */

@@ -35,7 +35,7 @@ Each has a paragraph of its own, so that changes to two of them merge. When you 
 
 **1304.** After an upgrade or a change of token, healthy jobs are reported as crashed, and page. [Fixed](../how-a-process-ends.md), with `test_a_job_that_the_cluster_refuses_does_not_page_and_why_says_so`. After a change of token the job is still unwatched until it restarts.
 
-**1305.** Two unrelated programs with the same default name displace each other, and a straggler goes unnamed. Open.
+**1305.** Two unrelated programs with the same default name displace each other, and a straggler goes unnamed. [Fixed](../default-names.md), with `DefaultNames.*` and `test_default_names.py`.
 
 **1306.** On the page, a killed job "has just begun", its old green verdict returns as live, and a relaunched job reads as crashed. The first two are fixed: the windows after a silent job is closed were taken for a new launch's, and the page allowed an old report four windows of lag after a delay. The third is open: the early answer of a relaunch comes only after 7.8 s, as the silent windows before it each wait out the grace.
 

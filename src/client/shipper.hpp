@@ -39,6 +39,7 @@ class Shipper {
   void expect_arrival();
   // Whether the cluster knows of this handle, and so can tell that its events are missing.
   bool was_heard() const { return courier_.stream() != 0; }
+  const std::string& job() const { return courier_.job(); }
   const Sources& sources() const { return courier_.sources(); }
   // The latest of each worker, of those that are over.
   std::vector<wire::Life> last_lives(bool only_in_doubt) const;

@@ -1,5 +1,5 @@
 // Which sources have lately asked this peer for the time, as each does twice a second for as long as it runs and can
-// reach the cluster. It tells a source that is only late from one that may be frozen. Only early answers use it.
+// reach the cluster. It tells a source that is only late from one that may be frozen. No report depends on it.
 #pragma once
 
 #include <span>

@@ -45,7 +45,9 @@ std::pair<std::string, std::string> split(const std::string& key) {
 void apply_write(LedgerState& state, Mirror::Change& change, const ledger::Write& write) {
   const auto [kind, rest] = split(write.key);
   if (kind == keys::kRetention && write.value) state.retention = read<Retention>(write);
-  if (kind == keys::kRetention || kind == "retired" || kind == "stream") return;  // these concern no job's work
+  if (kind == "claims") put(state.name_claims, rest, write);
+  // These concern no job's work.
+  if (kind == keys::kRetention || kind == "retired" || kind == "stream" || kind == "claims") return;
   const auto job = [&](const std::string& name) -> Job& { return state.jobs[*change.jobs.insert(name).first]; };
   change.beyond_jobs |= kind != "job" && kind != "sources" && kind != "head" && kind != "manifest" && kind != "report";
   if (kind == keys::kFormat) {

@@ -7,6 +7,7 @@
 
 #include "cluster/keeping.hpp"
 #include "cluster/manifest.hpp"
+#include "cluster/name_claims.hpp"
 #include "cluster/records.hpp"
 #include "cluster/retention.hpp"
 #include "cluster/source_table.hpp"
@@ -60,6 +61,7 @@ struct LedgerState {
   std::map<wire::Address, Ref<PeerRecord>> peers;
   std::map<WindowId, Ref<wire::Span>> spans;  // by first window
   std::map<std::string, Job> jobs;
+  std::map<std::string, Ref<NameClaims>> name_claims;
   Ref<Retention> retention = std::make_shared<Stored<Retention>>();
   Ref<Keeping> keeping = std::make_shared<Stored<Keeping>>();
 

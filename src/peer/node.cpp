@@ -18,6 +18,7 @@
 #include "peer/last_reports.hpp"
 #include "peer/membership.hpp"
 #include "peer/mender.hpp"
+#include "peer/namer.hpp"
 #include "peer/restoration.hpp"
 #include "peer/retrieval.hpp"
 #include "peer/steward.hpp"
@@ -223,6 +224,7 @@ struct Node::Impl {
   assembler::Janitor janitor{context};
   assembler::LogPadder padder;
   early::Keeper keeper;
+  Namer namer{context};
 
   Steward steward;
   Archive archive{context, reports, bodies};

@@ -36,6 +36,24 @@ struct Introduction : PeerRequest<5> {
   };
 };
 
+// Sent before any hello, and until it is answered with a name, by a source whose job's name is only a default. An
+// unrelated program may be running under that name.
+struct ClaimName {
+  static constexpr std::uint8_t kType = 4;
+  static constexpr Role kRole = Role::source;
+  std::string job, program, run;  // as in holdup_options
+  SourceId source = 0;
+  Nanos waited = 0;  // since the first reply
+  MSGPACK_DEFINE(job, program, run, source, waited)
+
+  struct Reply {
+    std::string job;        // the name to use from now on; empty for "not now"
+    std::string reason;     // if there is none
+    bool is_first = false;  // no other process of the launch has been told it
+    MSGPACK_DEFINE(job, reason, is_first)
+  };
+};
+
 enum class HelloStatus : std::uint8_t {
   filed,    // it is on a quorum of holders, and so acknowledged
   retry,    // not now: make a new one, and try any peer

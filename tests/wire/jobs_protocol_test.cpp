@@ -46,6 +46,12 @@ TEST(JobsProtocol, RequestsKeepTheirTypesAndFields) {
                 tuple(tuple(0, 1, 2, 3, 4, 5), 6, "r", true, "n"));
 }
 
+TEST(JobsProtocol, AClaimToANameKeepsItsTypeAndFields) {
+  EXPECT_EQ(ClaimName::kType, 4);
+  expect_fields(ClaimName{"j", "p", "r", 1, 2}, tuple("j", "p", "r", 1, 2));
+  expect_fields(ClaimName::Reply{"j", "r", true}, tuple("j", "r", true));
+}
+
 TEST(JobsProtocol, StatementsKeepTheirFields) {
   const Life life{.worker = 1, .state = LifeState::terminated, .began = 2, .until = 3, .earlier_windows = 5};
   const Recorded recorded{.worker = 1, .incarnation = 2, .slices = 3, .shed = 4, .shed_events = 5};

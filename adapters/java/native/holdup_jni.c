@@ -40,7 +40,7 @@ static jlongArray counts_to_java(JNIEnv* env, holdup_counters of) {
 }
 
 NATIVE(jlong, open, jbyteArray name, jint workers, jbyteArray run, jbyteArray cluster, jbyteArray credentials,
-       jlong buffer_bytes, jint ring_events, jlong paced_from_ns, jboolean quiet) {
+       jlong buffer_bytes, jint ring_events, jlong paced_from_ns, jboolean quiet, jbyteArray program) {
   const holdup_options options = {.size = sizeof options,
                                   .job = TEXT(name),
                                   .workers = workers,
@@ -50,7 +50,8 @@ NATIVE(jlong, open, jbyteArray name, jint workers, jbyteArray run, jbyteArray cl
                                   .buffer_bytes = buffer_bytes,
                                   .ring_events = ring_events,
                                   .paced_from_ns = paced_from_ns,
-                                  .quiet = quiet};
+                                  .quiet = quiet,
+                                  .program = TEXT(program)};
   errno = 0;
   holdup_job* opened = holdup_open(&options);
   if (opened == NULL && errno == EDESTADDRREQ) return holdup_Native_BAD_SETTINGS;

@@ -414,6 +414,7 @@ class Job:
         ring_events: int = 0,
         paced_from_ns: int = 0,
         quiet: bool = False,
+        program: str | None = None,
     ) -> None:
         turned_off = os.environ.get("HOLDUP_DISABLE", "") not in ("", "0")
         self._c: Any = TurnedOff() if turned_off else load()
@@ -424,7 +425,7 @@ class Job:
         self._bad_settings = ""
         places = _text(run), _text(cluster), _text(credentials)
         options = Options(ctypes.sizeof(Options), _text(name), workers, *places, buffer_bytes, ring_events)
-        options.paced_from_ns, options.quiet = paced_from_ns, quiet
+        options.paced_from_ns, options.quiet, options.program = paced_from_ns, quiet, _text(program)
         self._owned = _Handle(None if turned_off else self._open(options))
         self._handle = self._owned.for_use
         if self._handle:

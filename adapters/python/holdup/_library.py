@@ -28,6 +28,7 @@ class Options(ctypes.Structure):
         ("on_acknowledged", c_void_p),  # never set: the library's thread must not wait for the interpreter's lock
         ("context", c_void_p),
         ("quiet", c_int),
+        ("program", c_char_p),
     ]
 
 

@@ -24,9 +24,11 @@ Courier::Courier(wire::Loop& loop, wire::Network& network, Options options)
                  if (!turned_away_ && (!idle() || caller_.directory().all_down())) problem_ = failure;
                },
                [this] { pump(); }}),
-      locator_(caller_, backlog_, options_.job, options_.whereabouts, locator_hooks()),
+      naming_(caller_, {options_.job, options_.program, options_.run},
+              [this](const wire::ClaimName::Reply& reply) { on_name(reply); }),
+      locator_(caller_, backlog_, naming_.job(), options_.whereabouts, locator_hooks()),
       dispatcher_(caller_, backlog_, options_.workers, dispatcher_hooks()),
-      registrar_(caller_, locator_, sources_, options_.job,
+      registrar_(caller_, locator_, sources_, naming_.job(),
                  [this](const wire::Hello::Reply& reply, WindowId stated) { on_hello(reply, stated); }),
       first_tick_(loop, [this] {
         for (const wire::Address& seed : options_.seeds) locator_.locate(seed);
@@ -166,6 +168,7 @@ void Courier::pump() {
   if (turned_away_) return backlog_.clear(Fate::refused);
   dispatcher_.gather(std::ranges::all_of(sources_.all(), &Source::closed) ? 0 : options_.budget_bytes / 8);
   dispatcher_.dispatch_all(sources_.held_from());
+  naming_.pump(sources_.newest());
   registrar_.pump(dispatcher_.open_from());
   const bool calm = knows_clock() && dispatcher_.calm() && registrar_.idle(dispatcher_.open_from());
   const Nanos rest =
@@ -179,6 +182,11 @@ void Courier::on_settled(const segment::Header& header, Fate fate) {
   if (fate == Fate::acknowledged) problem_.clear();
   if (fate != Fate::dropped) progress_at_ = loop_.now();
   if (options_.on_settled && !segment::is_envelope(header.key)) options_.on_settled(header, fate);
+}
+
+void Courier::on_name(const wire::ClaimName::Reply& reply) {
+  problem_ = reply.reason;
+  if (reply.is_first && reply.job != options_.job && options_.on_renamed) options_.on_renamed(reply.job);
 }
 
 void Courier::on_hello(const wire::Hello::Reply& reply, WindowId stated) {

@@ -5,8 +5,9 @@
 //   Backlog     the segments and watermarks that await acknowledgement, within a budget
 //   Dispatcher  puts those to their holders
 //   Registrar   has peers file hellos and goodbyes
+//   Naming      settles a default name
 //   Locator     follows the cluster's time and its spans
-//   Caller      makes the requests of those three
+//   Caller      makes the requests of those four
 //
 // It belongs to the loop's thread, uses nothing but the loop and the network, and may be destroyed at any time outside
 // its own callbacks. Times are the cluster's.
@@ -14,6 +15,7 @@
 
 #include "client/delivery/beat.hpp"
 #include "client/delivery/dispatcher.hpp"
+#include "client/delivery/naming.hpp"
 #include "client/delivery/registrar.hpp"
 
 namespace holdup::client {
@@ -34,7 +36,9 @@ class Courier {
     std::function<void(const std::string& reason)> on_refusal;
     std::string version;  // of the job's code
     wire::Whereabouts whereabouts;
-    std::function<bool(std::int32_t pid)> has_exited;  // of another process there, if the machine is known
+    std::function<bool(std::int32_t pid)> has_exited;        // of another process there, if the machine is known
+    std::string program;                                     // as in holdup_options
+    std::function<void(const std::string& job)> on_renamed;  // in one process of the launch
   };
 
   Courier(wire::Loop& loop, wire::Network& network, Options options);
@@ -68,6 +72,7 @@ class Courier {
   wire::SourceId source_id() const { return sources_.newest(); }  // 0 before the first life
   StreamId stream() const { return dispatcher_.stream(); }        // 0 until a hello is filed
 
+  const std::string& job() const { return naming_.job(); }  // empty until the cluster has settled a default name
   const Sources& sources() const { return sources_; }
   Sources& sources() { return sources_; }
   segment::Clock read_clock() { return locator_.read_clock(); }
@@ -91,6 +96,7 @@ class Courier {
   void tick();
   void pump();
   void on_settled(const segment::Header& header, Fate fate);
+  void on_name(const wire::ClaimName::Reply& reply);
   void on_hello(const wire::Hello::Reply& reply, WindowId stated);
   void note_refusal(const std::string& reason);
 
@@ -99,6 +105,7 @@ class Courier {
   Sources sources_;
   Backlog backlog_;
   Caller caller_;
+  Naming naming_;
   Locator locator_;
   Dispatcher dispatcher_;
   Registrar registrar_;

@@ -19,11 +19,11 @@ class Locator {
     std::function<void(const std::map<wire::SourceId, std::int32_t>& pids)> on_suspects;  // once the time is known
   };
 
-  Locator(Caller& caller, const Backlog& backlog, std::string job, wire::Whereabouts whereabouts, Hooks hooks)
+  Locator(Caller& caller, const Backlog& backlog, const std::string& job, wire::Whereabouts whereabouts, Hooks hooks)
       : caller_(caller),
         directory_(caller.directory()),
         backlog_(backlog),
-        job_(std::move(job)),
+        job_(job),
         whereabouts_(whereabouts),
         hooks_(std::move(hooks)) {}
 
@@ -43,7 +43,7 @@ class Locator {
   Caller& caller_;
   Directory& directory_;
   const Backlog& backlog_;
-  std::string job_;
+  const std::string& job_;  // empty until it is settled
   wire::Whereabouts whereabouts_;
   Hooks hooks_;
   ClusterClock clock_;

@@ -12,11 +12,11 @@ constexpr Nanos kFileAgainAfter = 100 * kMillisecond, kFileElsewhereAfter = 300 
 
 }  // namespace
 
-Registrar::Registrar(Caller& caller, const Locator& locator, Sources& sources, std::string job, OnReply on_reply)
+Registrar::Registrar(Caller& caller, const Locator& locator, Sources& sources, const std::string& job, OnReply on_reply)
     : caller_(caller),
       locator_(locator),
       sources_(sources),
-      job_(std::move(job)),
+      job_(job),
       on_reply_(std::move(on_reply)),
       created_at_(caller.loop().now()) {}
 
@@ -27,7 +27,7 @@ bool Registrar::idle(WindowId open_from) const {
 }
 
 void Registrar::pump(WindowId open_from) {
-  if (!locator_.clock().known()) return;
+  if (!locator_.clock().known() || job_.empty()) return;
   const Nanos now = caller_.loop().now();
   std::erase_if(next_try_, [now](const auto& entry) { return entry.second <= now; });
   for (Source& source : sources_.all()) {

@@ -12,7 +12,7 @@ class Registrar {
   // With the window of the statement that it answers.
   using OnReply = std::function<void(const wire::Hello::Reply&, WindowId stated)>;
 
-  Registrar(Caller& caller, const Locator& locator, Sources& sources, std::string job, OnReply on_reply);
+  Registrar(Caller& caller, const Locator& locator, Sources& sources, const std::string& job, OnReply on_reply);
 
   // Makes the requests that are due. Windows before `open_from` are sealed.
   void pump(WindowId open_from);
@@ -26,7 +26,7 @@ class Registrar {
   Caller& caller_;
   const Locator& locator_;
   Sources& sources_;
-  std::string job_;
+  const std::string& job_;  // empty until it is settled
   OnReply on_reply_;
   Nanos created_at_;
   std::optional<Nanos> began_;  // the handle's, in cluster time

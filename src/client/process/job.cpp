@@ -92,11 +92,12 @@ Job::Job(const holdup_options& options, std::optional<wire::Credentials> credent
       process_(getpid()),
       paced_(options.paced_from_ns != 0),
       notices_("events of job '" + text(options.job) + "' are not delivered", options.quiet != 0),
+      name_notices_("job '" + text(options.job) + "'", options.quiet != 0),
       operator_notices_("job '" + text(options.job) + "'", options.quiet != 0),
       uses_tls_(credentials.has_value()),
       runtime_(std::move(credentials)),
       shipper_(runtime_.loop(), runtime_.network(), roster_, shipper_options(options)) {
-  introduce(0);
+  introduce(settings_.job, 0);
   runtime_.on_distrust(
       [this](const std::string& reason) { notices_.tell("credentials", reason + "; check HOLDUP_CREDENTIALS"); });
 }
@@ -148,6 +149,10 @@ Shipper::Options Job::shipper_options(const holdup_options& options) {
   result.courier.whereabouts = own_whereabouts();
   result.courier.has_exited = has_exited;
   result.courier.on_refusal = [this](const std::string& reason) { notices_.tell(reason, reason); };
+  result.courier.program = segment::clean_name(text(options.program));
+  result.courier.on_renamed = [this](const std::string& job) {
+    name_notices_.tell("", "another launch has this default name, so this one is recorded as '" + job + "'");
+  };
   result.after_round = [this](Sources& sources) { after_round(sources); };
   if (options.on_acknowledged != nullptr) {
     result.on_acknowledged = [this, tell = options.on_acknowledged,
@@ -253,6 +258,7 @@ void Job::close(Nanos patience, holdup_counters* counters) {
 
 Account Job::account() const {
   Account account = settings_;
+  account.job = shipper_.job();
   for (const Source& source : shipper_.sources().all()) {
     account.identity = source.identity();
     if (!source.departed()) account.sources.push_back(source.identity().source);
@@ -260,18 +266,20 @@ Account Job::account() const {
   return account;
 }
 
-void Job::introduce(wire::SourceId source) {
+void Job::introduce(const std::string& job, wire::SourceId source) {
   introduced_ = source;
-  runtime_.introduce(pack(wire::Introduction{{}, settings_.job, source}));
+  runtime_.introduce(pack(wire::Introduction{{}, job, source}));
 }
 
 void Job::after_round(Sources& sources) {
-  if (sources.newest() != introduced_) introduce(sources.newest());
   sources.set_should_run(should_run_ || launcher_.is_attended());
+  if (shipper_.job().empty()) return;
+  if (sources.newest() != introduced_) introduce(shipper_.job(), sources.newest());
   if (launcher_ && !launcher_.knows_of(sources.ids())) launcher_.send(account());
 }
 
 void Job::leave_accounts() {
+  if (shipper_.job().empty()) return;
   Account last = account();
   last.is_closed = true;
   last.lives = shipper_.last_lives(false);

@@ -61,7 +61,7 @@ class Job : public std::enable_shared_from_this<Job> {
   void begin_finish(Deadline due, Exit exit);
   void finish_if_asked();
   Account account() const;
-  void introduce(wire::SourceId source);
+  void introduce(const std::string& job, wire::SourceId source);
   void after_round(Sources& sources);
   void leave_accounts();
   void take_leave(holdup_counters* counters);
@@ -79,6 +79,7 @@ class Job : public std::enable_shared_from_this<Job> {
   const pid_t process_;
   const bool paced_;
   Notices notices_;           // belongs to the shipper's thread
+  Notices name_notices_;      // so does this
   Notices operator_notices_;  // belongs to the thread that sets the next
   std::atomic<bool> told_of_operators_{false};
   std::atomic<bool> finishing_{false};

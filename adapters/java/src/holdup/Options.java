@@ -9,10 +9,17 @@ public final class Options {
   int ringEvents;
   long pacedFromNs;
   boolean quiet;
+  String program;
 
   /** The same in all processes of one launch of the job. A new value replaces the launch that is running. */
   public Options run(String launch) {
     run = launch;
+    return this;
+  }
+
+  /** Says that the job's name is only a default, and what tells this program from others with that name. */
+  public Options program(String identity) {
+    program = identity;
     return this;
   }
 

@@ -24,8 +24,8 @@ _TELLING_EVERY_S = 0.25
 _RING_EVENTS = 16384  # Dask handles a few thousand tasks a second at most, and its workers' memory is limited
 
 
-def open_job(name: str, run: str) -> Job | None:
-    return guard.open(name, 0, run=run, ring_events=_RING_EVENTS)
+def open_job(name: str, run: str, program: str | None) -> Job | None:
+    return guard.open(name, 0, run=run, program=program, ring_events=_RING_EVENTS)
 
 
 class EventLoop:

@@ -13,7 +13,7 @@ Message = dict[str, Any]
 # The operations that the adapter adds to the streams between the scheduler and the workers that also run it.
 WELCOME, PEERS, BATCH = "holdup-welcome", "holdup-peers", "holdup-batch"
 # What such a worker says of itself when it registers. The number rises whenever those operations change.
-ANNOUNCEMENT, PROTOCOL = "holdup", 1
+ANNOUNCEMENT, PROTOCOL = "holdup", 2
 # Metrics in its heartbeats, which count work that runs or has just ended. Dask itself tells of other tasks that run.
 RECORDED_WORK, OTHER_WORK = "holdup_recorded_work", "holdup_other_work"
 

@@ -31,12 +31,13 @@ def _is_recorded(worker: Any) -> bool:
 class SchedulerRecorder:
     def __init__(self, scheduler: Any) -> None:
         self._scheduler = scheduler
-        self._name = os.environ.get("HOLDUP_JOB") or "dask"
+        given = os.environ.get("HOLDUP_JOB")
+        self._name, self._program = given or "dask", None if given else f"{os.getcwd()} {sys.argv[0]}"
         self._members: dict[str, _Member] = {}  # by address
         self._numbers: dict[str, int] = {}  # of the members
         self._joined = 0
         self._labels = Labels(scheduler.tasks)
-        self._job = open_job(self._name, scheduler.id)
+        self._job = open_job(self._name, scheduler.id, self._program)
         if self._job:
             self._loop = EventLoop(self._job, SCHEDULER, "scheduler", "dask-scheduler")
             self._job.coordinate()
@@ -87,7 +88,8 @@ class SchedulerRecorder:
         self._joined += 1
         self._loop.job.vouch(number, NUMBERS_PER_WORKER)
         send = self._scheduler.worker_send
-        send(worker, {"op": WELCOME, "job": self._name, "run": self._scheduler.id, "number": number})
+        launch = {"job": self._name, "run": self._scheduler.id, "program": self._program}
+        send(worker, {"op": WELCOME, "number": number, **launch})
         send(worker, {"op": PEERS, "numbers": dict(self._numbers)})
         self._tell_members(worker, number)
         self._members[worker], self._numbers[worker] = _Member(), number

@@ -41,9 +41,9 @@ class WorkerRecorder:
             self._member.close()
 
     @guard.hook
-    def _join(self, job: str, run: str, number: int) -> None:
+    def _join(self, job: str, run: str, number: int, program: str | None) -> None:
         self._overdue.cancel()
-        if opened := open_job(job, run):
+        if opened := open_job(job, run, program):
             self._member = _Member(self._worker, opened, number)
 
     @guard.hook

@@ -11,7 +11,7 @@ from holdup.torch._imports import after_import
 OLDEST, NEWEST = (2, 4), (2, 14)
 
 
-def install(script_name: str) -> None:
+def install(script_name: str, script_path: str) -> None:
     if os.environ.get("HOLDUP_DISABLE", "") not in ("", "0"):
         return
     guard = _HostGuard("PyTorch")
@@ -30,7 +30,8 @@ def install(script_name: str) -> None:
         _ddp.Reducers(rank, communication)
         _functional.FunctionalCollectives(rank, communication)
         _device.watch_streams(rank)
-        _lifecycle.Lifecycle(rank, os.environ.get("HOLDUP_JOB") or script_name)
+        given = os.environ.get("HOLDUP_JOB")
+        _lifecycle.Lifecycle(rank, given or script_name, None if given else script_path)
 
     after_import("torch", attach)
 

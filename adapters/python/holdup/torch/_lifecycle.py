@@ -23,9 +23,9 @@ from holdup.torch._watcher import Watcher
 
 
 class Lifecycle:
-    def __init__(self, rank: Rank, name: str) -> None:
+    def __init__(self, rank: Rank, name: str, program: str | None) -> None:
         self._rank = rank
-        self._name = name
+        self._name, self._program = name, program
         self._process = os.getpid()
         self._job: Job | None = None
         self._size = 0
@@ -55,7 +55,7 @@ class Lifecycle:
             if self._job:
                 self._job.close(flush_s=0)
             self._size = size
-            self._job = self._rank.guard.open(self._name, size, run=_agree_on_run(size))
+            self._job = self._rank.guard.open(self._name, size, run=_agree_on_run(size), program=self._program)
         if not self._job:
             return
         worker = self._job.worker(number, f"rank {number}")

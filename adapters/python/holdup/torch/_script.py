@@ -18,8 +18,12 @@ class Script(NamedTuple):
     arguments: list[str]
 
     @property
+    def path(self) -> str:
+        return os.path.abspath(self.target)
+
+    @property
     def name(self) -> str:
-        return self.target if self.is_module else os.path.splitext(os.path.basename(os.path.abspath(self.target)))[0]
+        return self.target if self.is_module else os.path.splitext(os.path.basename(self.path))[0]
 
     def run(self) -> None:
         main = sys.modules["__main__"] = ModuleType("__main__")

@@ -32,12 +32,12 @@ final class Assignment {
   int attempt;
   /** Subtasks that have finished, and whose ends this one must repeat. They have no inputs or outputs. */
   List<Assignment> finished = List.of();
+  /** What tells the job from others, if its name is one of Flink's defaults. */
+  String program;
 
   Object encode() {
-    return new Object[] {
-      VERSION, job, run, workers, worker, op, name, process, host, firstSenders, receivers, channels, attempt,
-      finished.stream().map(Assignment::encode).toArray()
-    };
+    return new Object[] {VERSION, job, run, workers, worker, op, name, process, host, firstSenders, receivers, channels,
+        attempt, finished.stream().map(Assignment::encode).toArray(), program};
   }
 
   static Assignment decode(Object encoded) {
@@ -61,6 +61,7 @@ final class Assignment {
     result.channels = (int[]) fields.next();
     result.attempt = (Integer) fields.next();
     result.finished = Arrays.stream((Object[]) fields.next()).map(Assignment::decode).collect(Collectors.toList());
+    result.program = fields.hasNext() ? (String) fields.next() : null;
     return result;
   }
 }

@@ -1,5 +1,6 @@
 package holdup.flink;
 
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Flink's names as they are sent. Flink SQL may make them from a query's text, whose literals are the job's data. */
@@ -8,11 +9,16 @@ final class Names {
   private static final int MAX_CODE_POINTS = 240;
   private static final Pattern QUERY = Pattern.compile("[(\\s]*(SELECT|VALUES|WITH)\\s.*[`'].*", Pattern.DOTALL);
   private static final Pattern LITERAL = Pattern.compile("'[^']*'");
+  private static final Set<String> DEFAULTS = Set.of("Flink Streaming Job", "Flink Exec Table Job", "collect");
 
   private Names() {}
 
   static String ofJob(String name, Object id) {
     return QUERY.matcher(name).matches() ? "query-" + id : shorten(name);
+  }
+
+  static boolean isDefaultOfJob(String name) {
+    return DEFAULTS.contains(name);
   }
 
   /** Of an operator, or of a chain of them. */

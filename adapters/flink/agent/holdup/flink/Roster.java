@@ -34,6 +34,7 @@ final class Roster {
   private final Map<JobVertexID, String> operators = new HashMap<>();
   private final Map<ExecutionVertex, Execution> deployed = new HashMap<>();
   private final Map<ConsumerVertexGroup, int[]> knownReceivers = new IdentityHashMap<>();
+  private final String program;
   private int workers;
   private String run;
   private ExecutionVertex repeater;
@@ -49,6 +50,7 @@ final class Roster {
       final int use = uses.merge(name, 1, Integer::sum);
       operators.put(vertex.getJobVertexId(), use == 1 ? name : name + " #" + use);
     }
+    program = Names.isDefaultOfJob(graph.getJobName()) ? "vertices " + uses.hashCode() : null;
   }
 
   /** Whether all of a graph's subtasks run at once, and pass on their results as they go. */
@@ -61,6 +63,7 @@ final class Roster {
     final ExecutionVertex subtask = execution.getVertex();
     final Assignment result = identify(execution);
     result.job = Names.ofJob(graph.getJobName(), graph.getJobID());
+    result.program = program;
     result.run = runOf(execution);
     result.workers = workers;
     result.firstSenders = subtask.getJobVertex().getInputs().stream()

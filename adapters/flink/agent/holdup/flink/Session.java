@@ -45,7 +45,12 @@ final class Session {
     Session session = BY_RUN.get(assignment.run);
     if (session == null) {
       final Job job = Job.open(assignment.job, assignment.workers,
-          new Options().run(assignment.run).cluster(Agent.cluster()).ringEvents(RING_EVENTS).quiet());
+          new Options()
+              .run(assignment.run)
+              .program(assignment.program)
+              .cluster(Agent.cluster())
+              .ringEvents(RING_EVENTS)
+              .quiet());
       if (!job.isOpen() && !job.problem().isEmpty()) {
         throw new IllegalArgumentException(job.problem());
       }

@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.spark.SparkConf;
 import org.apache.spark.util.Utils;
 import org.slf4j.Logger;
@@ -27,20 +29,31 @@ final class Session {
   /** The process's own environment overrides the driver's cluster and credentials. */
   Session(Map<String, String> settings, String executorId) {
     process = "executor-" + executorId;
-    job = Job.open(settings.get("job"), Job.ELASTIC, new Options().run(settings.get("run")).ringEvents(RING_EVENTS)
-        .cluster(variable("HOLDUP_CLUSTER", settings.get("cluster")))
-        .credentials(variable("HOLDUP_CREDENTIALS", settings.get("credentials"))));
+    job = Job.open(settings.get("job"), Job.ELASTIC,
+        new Options()
+            .run(settings.get("run"))
+            .ringEvents(RING_EVENTS)
+            .program(settings.get("program"))
+            .cluster(variable("HOLDUP_CLUSTER", settings.get("cluster")))
+            .credentials(variable("HOLDUP_CREDENTIALS", settings.get("credentials"))));
     if (!job.isOpen() && !job.problem().isEmpty()) {
       throw new IllegalArgumentException(job.problem());
     }
   }
 
   static Map<String, String> settingsOf(SparkConf conf) {
-    return Map.of(
-        "job", conf.get("spark.holdup.job", variable("HOLDUP_JOB", conf.get("spark.app.name"))),
-        "run", variable("HOLDUP_RUN", UUID.randomUUID().toString()),
-        "cluster", conf.get("spark.holdup.cluster", variable("HOLDUP_CLUSTER", "")),
-        "credentials", conf.get("spark.holdup.credentials", variable("HOLDUP_CREDENTIALS", "")));
+    final String given = conf.get("spark.holdup.job", variable("HOLDUP_JOB", ""));
+    return Map.of("job", given.isEmpty() ? conf.get("spark.app.name") : given, "program",
+        given.isEmpty() ? System.getProperty("user.name") + " " + mainOf(conf) : "", "run",
+        variable("HOLDUP_RUN", UUID.randomUUID().toString()), "cluster",
+        conf.get("spark.holdup.cluster", variable("HOLDUP_CLUSTER", "")), "credentials",
+        conf.get("spark.holdup.credentials", variable("HOLDUP_CREDENTIALS", "")));
+  }
+
+  /** The application's script or jars. PySpark that is run without spark-submit has neither, but has a directory. */
+  private static String mainOf(SparkConf conf) {
+    final Matcher script = Pattern.compile("\\S+\\.(py|R)\\b").matcher(System.getProperty("sun.java.command", ""));
+    return script.find() ? script.group() : conf.get("spark.jars", System.getProperty("user.dir"));
   }
 
   int op(String name) {
