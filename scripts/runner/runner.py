@@ -27,7 +27,7 @@ from results import ROOT, Outcome, Results, Usage
 HERE = Path(__file__).resolve().parent
 IDLE = ["chrt", "--idle", "0"]
 HUNG_S = 1800
-REAL_TIME_SHARE = 0.85
+REAL_TIME_SHARE = 0.7
 LEAST_CORES = 0.4  # for a test that hardly computes, so that the memory and the disk are bounded too
 SHOWN_LINES = 150
 

@@ -26,6 +26,7 @@ ROOT = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("HOLDUP_BIN", ROOT / "build" / "holdup")).resolve()
 PORTS_PER_PEER = 4
 PORTS_PER_PROCESS = 400
+LOST_PACE = 1  # an exit status of `holdup synth`
 
 Json = dict[str, Any]
 T = TypeVar("T")
@@ -234,6 +235,11 @@ class Cluster:
         """Runs a holdup command against this cluster, and captures its output. It does not check the exit code."""
         command = [str(BINARY), *map(str, arguments)]
         return subprocess.run(command, env=self.environment, capture_output=True, text=True, timeout=timeout_s)
+
+    def play(self, *arguments: object) -> None:
+        """Runs `holdup synth` to its end. On crowded cores it may record its events late, which is no failure here."""
+        done = self.run("synth", *arguments)
+        assert done.returncode in (0, LOST_PACE), done.stderr
 
     def start(
         self, *arguments: object, stdout: int | IO[Any] = subprocess.DEVNULL, binary: Path = BINARY

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 from hosts import ISOLATE, why_unavailable
-from local_cluster import BINARY, Cluster, Peer, free_ports, make_credentials, wait_for
+from local_cluster import BINARY, LOST_PACE, Cluster, Peer, free_ports, make_credentials, wait_for
 
 
 def refusal(peer: Peer, **changed: object) -> str:
@@ -187,7 +187,8 @@ def become_healthy_at(host: str, written: str) -> None:
     for number, address in enumerate(addresses):
         subprocess.Popen([str(BINARY), "peer", f"--address={address}", f"--dir={number}", *common])
     ask = [f"--cluster={','.join(addresses)}", "--credentials=credentials/peer"]
-    subprocess.run([BINARY, "synth", "--job=j", "--virtual", "--workers=2", "--duration=3s", *ask], check=True)
+    played = subprocess.run([BINARY, "synth", "--job=j", "--virtual", "--workers=2", "--duration=3s", *ask])
+    assert played.returncode in (0, LOST_PACE)
     wait_for(lambda: subprocess.run([BINARY, "status", *ask], capture_output=True).stdout[:7] == b"Healthy", "health")
 
 

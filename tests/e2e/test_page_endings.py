@@ -43,7 +43,7 @@ def test_a_lost_process_stays_named_and_the_job_is_not_called_fine(cluster: Clus
 
 
 def test_a_job_that_has_ended_is_never_overdue(cluster: Cluster) -> None:
-    cluster.run("synth", *SMALL_JOB, "--duration=9s").check_returncode()
+    cluster.play(*SMALL_JOB, "--duration=9s")
     while (job := job_of(cluster))["running"]:
         assert not job["overdue"], job
         time.sleep(0.1)

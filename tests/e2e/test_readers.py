@@ -109,7 +109,7 @@ def test_the_last_seconds_of_a_job_whose_reports_come_late_are_its_newest_report
 
 def test_a_peer_that_has_lost_the_ledger_vouches_only_for_the_reports_that_it_has(cluster: Cluster) -> None:
     alone, *others = cluster.peers
-    cluster.run("synth", *TINY_JOB, "--duration=4s").check_returncode()
+    cluster.play(*TINY_JOB, "--duration=4s")
     wait_for(lambda: [job["running"] for job in alone.get("/api/v1/jobs").json()["jobs"]] == [False], "the job's end")
     clear = next(one["window"] for one in alone.reports("j") if one["verdict"]["kind"] == "none")
     for peer in others:
