@@ -85,15 +85,23 @@ def test_a_compiled_step_is_an_output_like_any_other(shared_cluster: Cluster) ->
     assert [event.get("records") for event in events if event["ev"] == "output"] == [5] * 12
 
 
-def test_saves_evaluations_and_the_scripts_own_blocks_are_planned_work(shared_cluster: Cluster, tmp_path: Path) -> None:
-    arguments = [*on_loopback(1), *ADAPTER, ROOT / "tests/data/torch/planned_work.py"]
-    Torchrun(arguments, recording("planned", shared_cluster.address)).finish()
-    all_events(shared_cluster, "planned", 1)
-    trace = tmp_path / "trace.jsonl"
-    assert shared_cluster.run("export", "--job", "planned", "--format", "jsonl", "--out", trace).returncode == 0
+def marks_of(program: str, cluster: Cluster, folder: Path) -> list[tuple[str, int]]:
+    arguments = [*on_loopback(1), *ADAPTER, ROOT / f"tests/data/torch/{program}.py"]
+    Torchrun(arguments, recording(program, cluster.address)).finish()
+    all_events(cluster, program, 1)
+    trace = folder / "trace.jsonl"
+    assert cluster.run("export", "--job", program, "--format", "jsonl", "--out", trace).returncode == 0
     lines = map(json.loads, trace.read_text().splitlines())
-    marks = [(line["planned"], line["limit_ms"]) for line in lines if line.get("elapsed_ns") == 0]
+    return [(line["planned"], line["limit_ms"]) for line in lines if line.get("elapsed_ns") == 0]
+
+
+def test_saves_evaluations_and_the_scripts_own_blocks_are_planned_work(shared_cluster: Cluster, tmp_path: Path) -> None:
+    marks = marks_of("planned_work", shared_cluster, tmp_path)
     assert marks == [("checkpoint", 0), ("", 0), ("evaluation", 0), ("", 0), ("upload", 90_000), ("", 0)]
+
+
+def test_an_evaluation_under_fsdp_is_planned_work(shared_cluster: Cluster, tmp_path: Path) -> None:
+    assert marks_of("sharded_evaluation", shared_cluster, tmp_path) == [("evaluation", 0), ("", 0)]
 
 
 def test_the_work_of_a_step_grows_no_faster_than_the_number_of_optimizers(shared_cluster: Cluster) -> None:

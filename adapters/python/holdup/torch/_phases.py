@@ -47,7 +47,7 @@ class Phases:
         self._batch = 0  # the records of the last forward pass
         self._step = 0  # and of all since the last output
         self._saw_forward = self._has_trained = False  # since the last output; the latter by a backward pass
-        self._trained_weight = 0  # the id of the first weight of the last module that ran with gradients
+        self._trained_part = 0  # the id of the first part with weights of the last module that ran with gradients
         self._plans = Plans(rank)
         self._stage = _Stage()
         self._updates = Updates(rank)
@@ -107,8 +107,9 @@ class Phases:
         phase = FORWARD if torch.is_grad_enabled() else EVALUATION
         if (phase == self._phase and id(module) != self._model) or torch.jit.is_tracing():
             return True
-        if (weight := _first_weight(module)) is None:
+        if (first := _first_weight(module)) is None:
             return True
+        part, weight = first  # FSDP keeps swapping a part's weights, so only the part says which model this is
         self._notice_step()
         if phase == FORWARD or not self._saw_forward:  # a teacher may run in a stream beside the student's
             _device.follow(self._rank, weight.device)
@@ -117,8 +118,8 @@ class Phases:
             self._batch = records
             self._step += records
             self._saw_forward = True
-            self._trained_weight = id(weight)
-        elif id(weight) == self._trained_weight:
+            self._trained_part = id(part)
+        elif id(part) == self._trained_part:
             self._plans.note_evaluation(EVALUATION)
         self._model = id(module)
         self._begin(phase, records)
@@ -219,12 +220,12 @@ def _has_compiled() -> bool:
     return bool(getattr(sys.modules.get("torch._dynamo.convert_frame"), "FRAME_COUNTER", 0))
 
 
-def _first_weight(module: Any) -> Any:
-    """Unlike `parameters()`, this runs none of the script's code."""
+def _first_weight(module: Any) -> tuple[Any, Any] | None:
+    """After the module that holds it. Unlike `parameters()`, this runs none of the script's code."""
     for _, weight in vars(module).get("_parameters", {}).items():
         if weight is not None:
-            return weight
+            return module, weight
     for _, child in vars(module).get("_modules", {}).items():
-        if child is not None and (weight := _first_weight(child)) is not None:
-            return weight
+        if child is not None and (first := _first_weight(child)) is not None:
+            return first
     return None
