@@ -11,7 +11,11 @@ Each has a paragraph of its own, so that changes to two of them merge. When you 
 
 **309, 1105.** A new coordinator hid a process, and so did a close after which all fell silent. [Fixed](../one-rule-for-complete.md), with `ReusedBlock.*` and `Coordinated.OrOneThatFellSilentWithAllTheOthers`.
 
+**331, 332, 334, 224.** Noisy hosts drew advice to restart. [Fixed](../needless-pages.md), with `accuracy_331_a_deep_spell`, `accuracy_331_after_one_recovery` and `Causes.NorIsOneThatWaitsLonger*`. A host that really slows the job is still confirmed, which is true. That it can be named ahead of a slow stage (`accuracy_open_334_*`) is part 2.
+
 **924, 1015, 1198, 1262.** Drains did not end. Fixed, as [the peers that stay decide](../drains.md). Their expected failures in `UnsoundDisks` and `PinOnADiskThatHangs` now pass.
+
+**1027.** Accumulated gradients paged. The events cannot tell them from repeated work unless outputs count records, and [the report now says so and does not page](../needless-pages.md), with `Batches.ThoseThatGrowByVeryManyRuns*`.
 
 **1067.** More than a slice's stated limit could be acknowledged. Fixed, by [stating the limit that holds](1067-a-slices-limit-is-each-holders.md). `SliceLimit.*` reaches it.
 
@@ -20,6 +24,8 @@ Each has a paragraph of its own, so that changes to two of them merge. When you 
 **1161.** The cluster was Healthy beside pins with one copy. Fixed, as [a pin is kept twice or not at all](../pins-twice-or-not-at-all.md), with `Overfull.*` and `FullShelf.StatusCountsThePinsThatNoOtherQuotaHasRoomFor`.
 
 **1183.** A full disk shortened a third peer's history. [Fixed](1183-a-full-disk-seconded-the-floor.md), with `sim_upkeep_1420400106` and `Rooms.AFullDiskSecondsNothingThatLargerPeersCouldHold`.
+
+**1185.** One rank's unmarked saves paged, and an evaluation under FSDP was not marked. [Fixed](../needless-pages.md), with `Interlude.ARanksOwnCheckpointIsAHabit*` and `test_an_evaluation_under_fsdp_is_planned_work`.
 
 **1264.** A step in the peers' dates hid a successor's failure. [Fixed](../one-rule-for-complete.md), with `Roster.AnEndDoesNotHideALaterFailureWhateverTheClocksSay`.
 
@@ -41,7 +47,7 @@ Each has a paragraph of its own, so that changes to two of them merge. When you 
 
 **1310.** A healthy Flink job with asynchronous I/O is called a slow network whenever it is flat out. [Fixed](../where-the-harm-is.md). `user-pay-warm-up-*` no longer blames the network, but still fails on unconfirmed leads.
 
-**1311.** A healthy job that starts with a backlog pages as `starved`. [Fixed](../demand-and-capacity.md) where the sources tell a backlog or event times.
+**1311.** A healthy job that starts with a backlog pages as `starved`. [Fixed](../demand-and-capacity.md) where the sources tell a backlog or event times, and [where they do not](../needless-pages.md), with `Flow.NorIsThatOnABacklogWhichIsNotTold` and `Flow.AfterLongAtFullSpeed*`. After a long untold backlog the verdict is `unknown`, which is part 2.
 
 **1312.** A job that is speeding up is given a tenth of its usual throughput, and an absurd gain from more workers. [Fixed](../demand-and-capacity.md).
 
@@ -66,6 +72,8 @@ Each has a paragraph of its own, so that changes to two of them merge. When you 
 **1322.** Flink's waits in delta joins, keyed asynchronous look-ups and asynchronous state are recorded as work. Fixed: [what the Flink agent did not measure](../flink-measures.md).
 
 **967, 1003, 1122 and 1195 to 1197** are [fixed](../demand-and-capacity.md#smaller-bugs) in their scripted tests. Their scripts on real processes have not been run again.
+
+**A fast start.** A stream that was much faster in its first seconds paged. The events cannot tell that from a fault, and [the report now says so and does not page](../needless-pages.md), with `FirstSeconds.*`.
 
 **1323.** An elastic job that has just grown is "losing 0%" at 74% of its throughput. [Fixed](../demand-and-capacity.md).
 

@@ -238,8 +238,8 @@ TEST(Causes, AWorkerThatIsMostlyBlockedIsNotMovedForItsWaitsForACore) {
 
 // It sleeps in many short calls, and on a crowded host it waits for a core after each.
 TEST(Causes, NorIsOneThatWaitsLongerForACoreThanItSleeps) {
-  EXPECT_OPEN_BUG(332, causes_with([](Nanos) { return Vitals{.cpu_ns = ms(32), .run_queue_ns = ms(40)}; }),
-                  testing::ElementsAre(testing::Pair("blocked", false)));
+  EXPECT_THAT(causes_with([](Nanos) { return Vitals{.cpu_ns = ms(32), .run_queue_ns = ms(40)}; }),
+              testing::ElementsAre(testing::Pair("blocked", false)));
 }
 
 TEST(Causes, OneWindowsSignsDoNotChangeTheCause) {

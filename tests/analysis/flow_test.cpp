@@ -64,7 +64,7 @@ std::ptrdiff_t count_harmed(std::span<const Json> all) {
   return std::ranges::count_if(all, [](const Json& report) {
     const std::string kind = report["verdict"]["kind"], state = report["health"]["state"];
     const bool copes = report["health"].contains("keeps_up") && (kind == "slow_operator" || kind == "unknown");
-    return (state == "slower" || state == "stopped") && !copes;
+    return (state == "slower" || state == "stopped") && !copes && !report["health"].contains("may_be_routine");
   });
 }
 
@@ -88,6 +88,72 @@ TEST(Flow, TheRateOnAStartingBacklogIsNotTheUsualInput) {
     EXPECT_NEAR(all[25]["health"]["throughput"], 1, 0.1) << by_event_time;
     EXPECT_THAT(answers(all, 34), Each(HasSubstr("starved"))) << by_event_time;
   }
+}
+
+// Its source tells neither a backlog nor event times. Input comes at a twentieth of its capacity, until it stops.
+Pipeline with_untold_backlog(Nanos head_start, Nanos stops = kForGood) {
+  return {.gap = Pipeline::between(ms(200), stops, kForGood, ms(600'000)),
+          .head_start = head_start,
+          .tells_backlog = false,
+          .tells_latency = false};
+}
+
+TEST(Flow, NorIsThatOnABacklogWhichIsNotTold) {
+  const std::vector<Json> all = with_untold_backlog(ms(120'000), ms(60'000)).play(70);
+  EXPECT_EQ(count_harmed(std::span(all).first(60)), 0);
+  EXPECT_THAT(answers(all, 30, 60), kCalm);
+  EXPECT_THAT(answers(all, 64), Each(HasSubstr("starved")));
+}
+
+TEST(Flow, AfterLongAtFullSpeedLessInputMayBeASlowFetch) {
+  const std::vector<Json> all = with_untold_backlog(ms(800'000)).play(150);
+  EXPECT_EQ(count_harmed(all), 0);
+  EXPECT_THAT(answers(all, 47), ElementsAre("unknown unknown"));
+  EXPECT_THAT(all.back()["verdict"]["text"], HasSubstr("slow to fetch"));
+}
+
+// Its records cost three times as much from `slows` on, and three times as much again from 70 s on.
+Pipeline slowing_at(Nanos slows) {
+  return {.cost = [=](WorkerId, Nanos now) { return ms(now < slows        ? 10
+                                                       : now < ms(70'000) ? 30
+                                                                          : 90); },
+          .head_start = ms(900'000),
+          .tells_backlog = false,
+          .tells_latency = false};
+}
+
+TEST(FirstSeconds, ThatWereFasterDoNotPageButALaterFaultDoes) {
+  const std::vector<Json> all = slowing_at(ms(10'000)).play(80);
+  EXPECT_EQ(count_harmed(std::span(all).first(70)), 0);
+  EXPECT_THAT(answers(all, 13, 29), ElementsAre("slower slow_operator score"));
+  EXPECT_THAT(answers(all, 33, 70), ElementsAre("fine slow_operator score standing"));
+  EXPECT_FALSE(all[69]["verdict"].value("confirmed", false));
+  EXPECT_THAT(all[69]["verdict"]["text"], testing::ContainsRegex("3[2-4]% of what it was in its first seconds"));
+  EXPECT_EQ(count_harmed(std::span(all).subspan(73)), 7);
+  EXPECT_NEAR(all.back()["health"]["throughput"], 0.33, 0.03);
+}
+
+TEST(FirstSeconds, ExcuseNoSlowdownAfterThem) {
+  const std::vector<Json> all = slowing_at(ms(25'000)).play(70);
+  EXPECT_EQ(count_harmed(std::span(all).subspan(28)), 42);
+}
+
+TEST(FirstSeconds, NorASlowMachineOrAGrowingBacklog) {
+  Pipeline machine = slowing_at(0), behind = slowing_at(ms(10'000));
+  machine.cost = [](WorkerId id, Nanos now) { return ms(id == 2 && now > ms(10'000) ? 30 : 10); };
+  behind.gap = [](Nanos) { return ms(5); };
+  behind.head_start = ms(20'000);
+  behind.tells_backlog = true;
+  for (const Pipeline& job : {machine, behind}) {
+    const std::vector<Json> all = job.play(60);
+    EXPECT_EQ(count_harmed(std::span(all).subspan(20)), 40) << job.tells_backlog;
+  }
+}
+
+TEST(FirstSeconds, AreForgottenOnceTheirPaceReturns) {
+  Pipeline job = slowing_at(0);
+  job.cost = [](WorkerId, Nanos now) { return ms(now < ms(10'000) || now > ms(45'000) ? 10 : 30); };
+  EXPECT_THAT(job.play(52).back()["verdict"]["text"], Not(HasSubstr("first seconds")));
 }
 
 TEST(Flow, ABackfillIsHeldToItsCapacity) {
@@ -184,7 +250,10 @@ TEST(AllClear, SaysWhatWasMeasuredAndHowTheInputHasChanged) {
 // Until it is handed over, the job tells no backlog, so it learns its usual as the last engine would have.
 TEST(Upgrade, AUsualThatWasLearntOnABacklogIsDiscarded) {
   Pipeline job{.gap = [](Nanos) { return ms(200); }, .head_start = ms(120'000), .tells_backlog = false};
-  const std::string last = report_bytes(job.write(20).cut(20)).back();
+  // This engine calls it starved only if no input at all follows the backlog.
+  Pipeline dry = job;
+  dry.gap = Pipeline::between(ms(200), 0, kForGood, ms(60'000));
+  const std::string last = report_bytes(dry.write(20).cut(20)).back();
   Json earlier = Json::parse(last);
   ASSERT_EQ(earlier["verdict"]["kind"], "starved");
   earlier["engine"] = 7;

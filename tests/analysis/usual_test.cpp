@@ -183,21 +183,35 @@ TEST(OpenBug, AJobsFirstCheckpointIsAStop) {
                   Not(Contains(StartsWith("stopped"))));
 }
 
-// Every 20 s rank 0 saves for 6 s, in an operator of its own or in one that all ranks run briefly in every step.
-TEST(OpenBug, ARanksOwnCheckpointPagesInAnOperatorThatAllRun) {
-  const auto pages_once_a_habit = [](const std::string& op) {
-    const auto work = [&, due = ms(20'000)](WorkerId id, Nanos now) mutable {
-      std::vector<Piece> step{{"compute", ms(40), 100}, {"script code", ms(2)}};
-      if (id != 0 || now < due) return step;
-      due += ms(20'000);
-      step.push_back({op, ms(6000)});
-      return step;
-    };
-    const std::vector<Json> all = Ranks{work, 4}.play(90);
-    return std::ranges::count_if(std::span(all).subspan(55), may_page);
+// At each of those times, rank 0 is in `op` for so long. All ranks run "script code" briefly in every step.
+std::vector<Json> with_stops_of_a_rank(const std::string& op, std::map<Nanos, Nanos> stops) {
+  const auto work = [&](WorkerId id, Nanos now) {
+    std::vector<Piece> step{{"compute", ms(40), 100}, {"script code", ms(2)}};
+    if (id == 0 && !stops.empty() && now >= stops.begin()->first)
+      step.push_back({op, stops.extract(stops.begin()).mapped()});
+    return step;
   };
-  EXPECT_EQ(pages_once_a_habit("checkpoint"), 0);
-  EXPECT_OPEN_BUG(1185, pages_once_a_habit("script code"), 0);
+  return Ranks{work, 4}.play(100);
+}
+
+const std::map<Nanos, Nanos> kPunctualSaves{
+    {ms(20'000), ms(6000)}, {ms(40'000), ms(6000)}, {ms(60'000), ms(6000)}, {ms(80'000), ms(6000)}};
+
+TEST(Interlude, ARanksOwnCheckpointIsAHabitWhateverItsOperator) {
+  for (const char* op : {"checkpoint", "script code"})
+    EXPECT_THAT(answers(with_stops_of_a_rank(op, kPunctualSaves), 30), Each(StartsWith("fine"))) << op;
+}
+
+TEST(Interlude, ButNotIfItHangs) {
+  std::map<Nanos, Nanos> saves = kPunctualSaves;
+  saves[ms(60'000)] = kForGood;
+  EXPECT_THAT(answers(with_stops_of_a_rank("script code", saves), 72), ElementsAre("stopped slow_worker 0"));
+}
+
+TEST(Interlude, NorAreARanksStallsThatComeAtAnyTimeOrInItsMainWork) {
+  const std::map<Nanos, Nanos> stalls{{ms(20'000), ms(6000)}, {ms(55'000), ms(6000)}, {ms(80'000), ms(6000)}};
+  EXPECT_THAT(answers(with_stops_of_a_rank("script code", stalls), 82, 85), ElementsAre("stopped slow_worker 0"));
+  EXPECT_THAT(answers(with_stops_of_a_rank("compute", kPunctualSaves), 82, 85), ElementsAre("stopped slow_worker 0"));
 }
 
 TEST(Interlude, AJobMayHaveSeveralThatComeAtTheirOwnTimes) {
@@ -297,18 +311,20 @@ TEST(Batches, ThoseThatGrowByMoreRunsAreNoHarmAndHideNone) {
   }
 }
 
-TEST(OpenBug, BatchesThatGrowByVeryManyRunsOrBesideACountedUpdateAreAHarm) {
-  const auto accumulating = [](std::size_t runs, std::uint64_t updated) {
-    const auto work = [=](WorkerId, Nanos now) {
-      std::vector<Piece> step(now > ms(15'000) ? runs : 1, {"train", ms(40), 100});
-      step.push_back({"update", ms(2), updated});
+// The outputs count no records, so a stage that repeats its work records the same. From 70 s on, the runs are slower.
+TEST(Batches, ThoseThatGrowByVeryManyRunsOrBesideACountedUpdateDoNotPage) {
+  for (const auto& [runs, updated] : {std::pair(16U, 0U), {4U, 100U}}) {
+    const auto work = [count = runs, records = updated](WorkerId, Nanos now) {
+      std::vector<Piece> step(now > ms(30'000) ? count : 1, {"train", ms(now > ms(70'000) ? 120 : 40), 100});
+      step.push_back({"update", ms(2), records});
       return step;
     };
-    return answers(Ranks{work, 4}.play(40), 25);
-  };
-  EXPECT_THAT(accumulating(4, 0), ElementsAre("fine none"));
-  EXPECT_OPEN_BUG(1027, accumulating(16, 0), ElementsAre("fine none"));
-  EXPECT_OPEN_BUG(1027, accumulating(4, 100), ElementsAre("fine none"));
+    const std::vector<Json> all = Ranks{work, 4}.play(110);
+    EXPECT_TRUE(std::ranges::none_of(std::span(all).subspan(31, 39), may_page)) << runs;
+    EXPECT_THAT(answers(all, 53, 70), ElementsAre("fine slow_operator train standing")) << runs;
+    EXPECT_THAT(all[69]["verdict"]["text"], HasSubstr("repeats work or has come to larger steps"));
+    EXPECT_TRUE(std::ranges::all_of(std::span(all).subspan(78), may_page)) << runs;
+  }
 }
 
 TEST(Batches, NorAreTheyInAJobOfOneStage) {

@@ -192,6 +192,21 @@ void find_in_worker(const Case& now, Finding& finding) {
   }
 }
 
+// A thread waits for a core each time that it wakes. If it has come to sleep so much that it would be grossly slow with
+// a core of its own, moving it is no fix. A rival would slow the other workers of its process too.
+void put_down_to_sleep(const Case& now, Finding& finding) {
+  const WorkerFacts& worker = now.seen.workers.at(finding.witness.first);
+  const auto stage = now.before.stages.find(finding.op);
+  const std::optional<Nanos> blocked = losses_of(worker)[kBlocked];
+  if (finding.cause != Cause::cpu_contention || finding.culprit.worker == kNobody || !blocked ||
+      stage == now.before.stages.end() || !split_op(finding.op).system.empty())
+    return;
+  const Ratio awake = kOne - ratio(*blocked, time_worked(worker));
+  if (times(awake, kGross) > kOne - stage->second.usual_blocked || *worker.vitals.run_queue_ns > 2 * *blocked) return;
+  finding.cause = Cause::blocked;
+  finding.cause_part = std::min(kOne, of_window(*blocked));
+}
+
 // Whether most of a stage's workers show the finding's cause, and would be about as quick as ever without it.
 bool befalls_whole_stage(const Case& now, const Finding& finding) {
   if (!finding.evidence.measure.starts_with("ns_")) return false;
@@ -373,6 +388,7 @@ void find_cause(const Case& now, Finding& finding) {
   } else if (measure != "busy_percent" && !finding.by_signs) {
     find_in_worker(now, finding);
   }
+  if (kind == Trouble::slow_worker) put_down_to_sleep(now, finding);
   // A stop also falls in outside waits, and so does the wait for a core once the answer has come.
   const std::size_t in_waits = finding.culprit.is_accused() ? kContention + 1 : kOfProcess;
   const bool in_machine =

@@ -1,5 +1,6 @@
 #include "analysis/judge/confirmation.hpp"
 
+#include "analysis/judge/change_of_pace.hpp"
 #include "analysis/judge/scale.hpp"
 
 namespace holdup::analysis {
@@ -111,19 +112,10 @@ void count_recoveries(const Case& now, Past& next) {
   if (work.since_recovery > kIncidentGap) work.recoveries = 0;
 }
 
-// Whether the job's machines have recovered from such a slowness. Where any do, it may be one that a busy neighbour
-// gives a core.
+// Where a machine has lately recovered by itself, a slowness of under twofold may be a busy neighbour's. Where two
+// have, so may one of under threefold.
 bool has_passed_before(const Past& next, const Finding& finding) {
-  const auto was_as_slow = [&](Ratio slowness) { return finding.slowness <= slowness + log_of(kMarked); };
-  const auto has_recovery = [&](const std::vector<RunnerUp>& window) {
-    return std::ranges::any_of(window, [&](const RunnerUp& gone) {
-      return gone.witness.second == kNobody && gone.excess >= kAllowance / 2 && was_as_slow(gone.slowness) &&
-             std::ranges::count(finding.pieces, gone.witness) == 0;
-    });
-  };
-  return (next.work.recoveries >= kSpells && finding.slowness < log_of(kSlowestCore)) ||
-         (next.passed.count > 0 && was_as_slow(next.passed.slowness)) ||
-         std::ranges::count_if(next.noise, has_recovery) >= kSpells;
+  return finding.slowness < log_of((1 + next.work.recoveries) * kOne);
 }
 
 // The latest step has not shown it. The job may stay slower for a while after a machine recovers.
@@ -210,7 +202,7 @@ void confirm_findings(const Case& now, Verdict& verdict) {
       if (claim.slowness > 0) claim.slowness = std::max(claim.slowness, before.slowness);
     }
     std::erase_if(earlier, [&](const Claim& before) { return is_for(before, finding); });
-    if (finding.has_shrunk() && is_only_scaled_down(verdict)) claim.lost = 0;
+    if ((finding.has_shrunk() && is_only_scaled_down(verdict)) || is_change_of_pace(finding)) claim.lost = 0;
     if (a_missing_worker_may_explain(now, finding)) {
       claim.lost = std::min(claim.lost, kConfirmed - 1);
     } else if (!claim.is_confirmed()) {

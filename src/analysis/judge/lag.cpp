@@ -261,6 +261,13 @@ void follow_supply(const Case& now, Verdict& verdict) {
     given = bounded(given + times(count, kOne * kOne));
     gap = std::max(gap, now.members[id].heard.usual());
   }
+  // Sources that never had to wait have caught up. If their pace was more than a first burst, they may be slow to
+  // fetch.
+  const Ratio intake = intake_of_sources(now);
+  if (supply.windows < kRateSteps && intake > 0 && intake < kCollapsed && never_kept_up(now)) {
+    const bool has_lasted = now.before.lessons >= kLasting;
+    supply = {given, has_lasted ? ratio(given, intake) : given, has_lasted ? kSupplyMemory : kRateSteps};
+  }
   // Input that comes in batches is taken over several of them.
   const int horizon = gap < kWindowLength / 2 ? 1 : kTrustAfter * windows_in(gap);
   supply.windows = std::min(supply.windows + 1, kSupplyMemory);

@@ -245,8 +245,10 @@ struct Recess {
   int in_ops = 0;              // windows in a row for which they have held the job up
   bool may_be_outage = false;  // in the first, workers stood in their ordinary work and were not seen to compute
 
-  Ratio usual_input = 0;  // when the first began, if it is a lull
-  MSGPACK_DEFINE(first, length, so_far, op, habitual, stalls, is_burst, halts, ops, in_ops, may_be_outage, usual_input)
+  Ratio usual_input = 0;     // when the first began, if it is a lull
+  bool of_a_worker = false;  // in the first, the job waited for one worker's chore
+  MSGPACK_DEFINE(first, length, so_far, op, habitual, stalls, is_burst, halts, ops, in_ops, may_be_outage, usual_input,
+                 of_a_worker)
 };
 
 // The sources' backlog, since it last stopped growing.
@@ -339,6 +341,18 @@ struct ElasticPast {
   MSGPACK_DEFINE(has_spread, idle, was_flat_out, size, since_scaled, first_slowness)
 };
 
+// As change_of_pace.hpp explains.
+struct ChangeOfPace {
+  int steps = 0;                           // for which one has been in doubt
+  std::map<std::string, Series> in_doubt;  // the job's measures in those
+  // Of one that has been learnt: the measure of throughput or none, its usual before, and the stage that was named.
+  std::string rate;
+  std::int64_t earlier = 0;
+  std::string op;
+  bool was_young = false;
+  MSGPACK_DEFINE(steps, in_doubt, rate, earlier, op, was_young)
+};
+
 struct Past {
   int age = 0, lessons = 0;              // windows that were seen, and learnt from, up to a bound
   bool stopped = false, harmed = false;  // in the last window
@@ -394,6 +408,7 @@ struct Past {
   FlowPast flow;
   TcpPast tcp;
   PlannedPast planned;
+  ChangeOfPace change_of_pace;
   Retired retired;
 
   MSGPACK_DEFINE(age, lessons, stopped, harmed, kept_up, retired, usual_step, path_step, unlisted_busy, unlisted_link,
@@ -401,7 +416,7 @@ struct Past {
                  noise, pauses, root, incident, restarts, since_restart, lost, failure, usual_read, climb, input_fell,
                  uploads, usual_crowding, retired, spells, since_spell, retired, recess, since_end, failed_for,
                  event_time, leftover, failed, work, stall, claims, unclaimed, harm, usual_workers, to_accept, elastic,
-                 supply, passed, samples, waves, chores, deaths, lull, flow, tcp, planned)
+                 supply, passed, samples, waves, chores, deaths, lull, flow, tcp, planned, change_of_pace)
 };
 
 // After a break, nothing that was going on still is.

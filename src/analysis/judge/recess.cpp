@@ -12,10 +12,11 @@ constexpr std::size_t kRecessOpsKept = 8, kChoresKept = 3;
 bool is_habit(const Case& now, int so_far, Recess& recess, Ratio leeway = kNotable) {
   if (!recess.habitual) {
     const int period = std::max(now.before.age - so_far + 1, 1) - recess.first;
-    // Outages come at any time, so a long stop must be punctual too.
+    // Outages come at any time, so a long stop must be punctual too, and so must that of one worker.
     const bool punctual =
         times(period, leeway) >= recess.first && period - recess.length <= times(recess.first, leeway);
-    recess.habitual = recess.first <= times(period, kGross) + 1 && (recess.length <= kMemory || punctual) &&
+    recess.habitual = recess.first <= times(period, kGross) + 1 &&
+                      (punctual || (recess.length <= kMemory && !recess.of_a_worker)) &&
                       (!recess.is_burst || recess.halts || recess.length <= std::min(kLongestBurst, (period + 1) / 2));
     // It came too late to be the job's way.
     if (!recess.habitual) recess.first = kMostLessons;
@@ -80,6 +81,15 @@ bool is_first_stop_in(const Finding& finding, const Recess& recess, const Verdic
   });
 }
 
+// One worker holds up the others' step in an operator that is otherwise a trifle, as when it saves the model. Nothing
+// is seen to be wrong with its machine.
+bool may_be_a_workers_chore(const Case& now, const Finding& finding) {
+  const bool is_at_work =
+      finding.cause == Cause::unknown || finding.cause == Cause::blocked || finding.cause == Cause::stuck;
+  return finding.culprit.kind == Trouble::slow_worker && finding.certain && is_at_work && now.totals.in_lock_step &&
+         ordinary_share(now, finding.op) < kAllowance;
+}
+
 // A wait for input counts as an operator, so that a habit of either kind does not excuse the other.
 std::string where_it_stops(const Finding& finding) {
   return finding.culprit.kind == Trouble::starved ? join_op("", "input") : finding.op;
@@ -96,8 +106,9 @@ bool follow_recess(const Case& now, Recess& recess, Verdict& verdict) {
   recess.so_far = std::min(recess.so_far, kMostLessons) + 1;
   const Culprit& culprit = finding->culprit;
   if (culprit.kind == Trouble::starved) recess.so_far = std::max(recess.so_far, verdict.next.lull.so_far);
-  if (culprit.is_accused() || culprit.is_link() || culprit.kind == Trouble::restarting || !finding->cycle.empty() ||
-      verdict.falls_behind || is_imposed(*finding))
+  const bool of_a_worker = recess.length == 0 && may_be_a_workers_chore(now, *finding);
+  if ((culprit.is_accused() && !of_a_worker) || culprit.is_link() || culprit.kind == Trouble::restarting ||
+      !finding->cycle.empty() || verdict.falls_behind || is_imposed(*finding))
     return false;
   const int age = std::max(now.before.age - recess.so_far + 1, 1);
   // A burst of work, as when windows fire, delays results without stopping them.
@@ -110,6 +121,7 @@ bool follow_recess(const Case& now, Recess& recess, Verdict& verdict) {
   const std::string op = where_it_stops(*finding);
   if (recess.length == 0) {
     recess.stalls |= stalls;
+    recess.of_a_worker |= of_a_worker;
     if (recess.op.empty() && culprit.kind == Trouble::starved) recess.op = op;
     // A young job has yet to show which operators are its ordinary work.
     recess.halts |= verdict.symptom.stopped && now.before.lessons >= kTrustAfter * windows_in(now.before.usual_step);
@@ -166,15 +178,17 @@ bool is_more_than_the_recess(const Recess& recess, const Verdict& verdict) {
   if (verdict.findings.empty()) return false;
   const Finding& finding = verdict.findings.front();
   if (verdict.falls_behind) return true;
-  const bool is_over = recess.in_ops > recess.length + 1 || (!finding.certain && verdict.symptom.halted.empty());
+  const bool is_over =
+      recess.in_ops > recess.length + 1 || (!finding.certain && verdict.symptom.halted.empty() && !recess.of_a_worker);
   return recess.ops.contains(finding.op) ? finding.culprit.is_accused() && is_over : finding.certain;
 }
 
 // Puts the tests back to where the last window left them, except those of machines that are slow in the recess itself.
 void suspend_tests(const Case& now, const Recess& recess, Past& next) {
   const auto is_in_recess = [&](const Track& track) { return recess.ops.contains(track.finding().op); };
-  std::erase_if(next.tracks,
-                [&](const Track& track) { return !is_in_recess(track) || !track.finding().culprit.is_accused(); });
+  std::erase_if(next.tracks, [&](const Track& track) {
+    return !is_in_recess(track) || !track.finding().culprit.is_accused() || recess.of_a_worker;
+  });
   std::ranges::remove_copy_if(now.before.tracks, std::back_inserter(next.tracks), is_in_recess);
   next.job = now.before.job;
   next.harm = now.before.harmed ? now.before.harm : HarmPast{.latency = next.harm.latency};
@@ -264,7 +278,8 @@ Recess& choose_recess(const Case& now, Verdict& verdict) {
   };
   Recess* chosen = find(has_the_window);
   if (chosen == nullptr) chosen = find(begins);
-  if (chosen == nullptr && may_be_a_chore(now, verdict)) {
+  const bool is_a_workers = !verdict.findings.empty() && may_be_a_workers_chore(now, verdict.findings.front());
+  if (chosen == nullptr && (is_a_workers || may_be_a_chore(now, verdict))) {
     if (chores.size() >= kChoresKept) chores.erase(std::ranges::min_element(chores, {}, &Recess::habitual));
     chosen = &chores.emplace_back();
   }

@@ -1,6 +1,7 @@
 #include "analysis/judge/verdict.hpp"
 
 #include "analysis/judge/cause.hpp"
+#include "analysis/judge/change_of_pace.hpp"
 #include "analysis/judge/clues.hpp"
 #include "analysis/judge/confirmation.hpp"
 #include "analysis/judge/demand.hpp"
@@ -199,6 +200,7 @@ Verdict reach_verdict(const Case& now) {
   verdict.cost = loss_of(verdict);
   take_lags(now, verdict);
   allow_for_other_work(now, verdict);
+  follow_change_of_pace(now, verdict);
   follow_incident(now, verdict);
   confirm_findings(now, verdict);
   learn_window(now, verdict);
@@ -206,6 +208,7 @@ Verdict reach_verdict(const Case& now) {
   if (verdict.catches_up || verdict.awaits_input) verdict.findings.clear();
   allow_for_demand(now, verdict);
   name_the_limit(now, verdict);
+  allow_for_change_of_pace(now, verdict);
   find_clues(now, verdict);
   // A job that has ended has lost no speed.
   if (verdict.findings.empty() && std::ranges::none_of(now.members, &Member::is_alive)) verdict.symptom.harm.reset();

@@ -24,6 +24,7 @@
 //   confirmation     whether the job has lost time under it
 //   learning         what joins the job's past
 //   demand           whether it only rests, or has been given other work
+//   change_of_pace   whether it may have become slower by its own design
 //   clues            the line and the keys that lead to a fix
 //
 // This file puts them in order.
@@ -53,7 +54,7 @@ struct Verdict {
   bool may_fall_behind = false;   // it has grown, but not yet for long
   bool in_recess = false;         // the job is in a stop or a burst that it has always had
   bool in_interlude = false;      // and it is in operators of its own
-  bool may_be_routine = false;    // it is in a first stop, such as a checkpoint, that may turn out to be its habit
+  bool may_be_routine = false;    // its harm may be its own way, such as a first checkpoint or a change of pace
   bool awaits_input = false;      // only the end of a lull can show whether its fault is over, so none is named
   bool has_run_dry = false;       // its input only trickles, and that is not its habit
   bool keeps_up = false;          // it is slower only in its latency

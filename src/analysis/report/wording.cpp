@@ -1,5 +1,6 @@
 #include "analysis/report/wording.hpp"
 
+#include "analysis/judge/change_of_pace.hpp"
 #include "analysis/judge/phases.hpp"
 #include "analysis/judge/planned_work.hpp"
 #include "analysis/judge/scale.hpp"
@@ -33,7 +34,23 @@ Words tell_of_overrun(const Case& now, const Finding& finding) {
       "A restart would lose that work."};
 }
 
+Words tell_of_change_of_pace(const Finding& finding) {
+  const std::string part = fmt::format("{}%", finding.evidence.value);
+  const char* const kAdvice = "If this pace is meant, run `holdup accept`.";
+  if (finding.evidence.measure == "percent_of_outputs") {
+    return {fmt::format("The job has {} of the outputs that it had, while {} gets through as many records. The events "
+                        "do not show whether it repeats work or has come to larger steps.",
+                        part, stage_phrase(finding.op)),
+            fmt::format("{} Outputs that count their records would tell the two apart.", kAdvice)};
+  }
+  return {fmt::format("The job's throughput is {} of what it was in its first seconds{}. The events do not show "
+                      "whether that is a fault or its lasting pace, as when its state has outgrown memory.",
+                      part, finding.op.empty() ? "" : fmt::format(", and it fell in {}", stage_phrase(finding.op))),
+          kAdvice};
+}
+
 Words tell(const Teller& teller, const Finding& finding, std::span<const Hop> chain) {
+  if (is_change_of_pace(finding)) return tell_of_change_of_pace(finding);
   if (finding.evidence.measure == "backlog_growth" || finding.evidence.measure == "upload_ms" ||
       finding.evidence.measure == "failed_checkpoints" || finding.evidence.measure == "event_time_lost_ms" ||
       finding.evidence.measure == "reply_ms")
@@ -72,7 +89,7 @@ Words describe(const Case& now, const Verdict& verdict, const Finding& finding, 
   if (may_be_over(now, verdict, finding))
     return {"This may be over, since the latest window did not show it. " + words.text,
             "Wait for the next report before you act."};
-  if (!finding.confirmed && finding.culprit.kind != Trouble::unexplained && !shrunk) {
+  if (!finding.confirmed && finding.culprit.kind != Trouble::unexplained && !shrunk && !is_change_of_pace(finding)) {
     words.restart = is_standing(finding) && verdict.next.incident.windows > kLasting
                         ? "Nothing shows that a restart would help."
                         : "It is too early to tell whether a restart would help.";

@@ -1,5 +1,7 @@
 #include "analysis/judge/measures/flow.hpp"
 
+#include "analysis/judge/symptom.hpp"
+
 namespace holdup::analysis {
 namespace {
 
@@ -92,6 +94,10 @@ void measure_work(const Case& now, FlowPast& past, Flow& flow) {
   past.queued = through ? bounded(past.queued + read - *flow.worked) : -1;
 }
 
+bool shows_no_backlog(const Case& now, const Flow& flow) {
+  return !flow.backlog && now.totals.readers.event_time_ms == kMaxAmount;
+}
+
 }  // namespace
 
 Flow measure_flow(const Case& now, FlowPast& past) {
@@ -116,6 +122,14 @@ bool changes_basis(const Case& now, const Flow& flow, bool recovers, FlowPast& p
   using enum FlowPast::Basis;
   past.recovering = recovers ? std::min(past.recovering, kMostLessons) + 1 : 0;
   if (flow.worked.value_or(0) == 0) return false;
+  // Readers that have never had time to spare may be on a backlog that they do not tell. The usual follows their demand
+  // only by degrees.
+  if (shows_no_backlog(now, flow)) {
+    const bool is_first = past.basis == nothing && never_kept_up(now) && now.totals.readers.resting == 0;
+    if (is_first) past.basis = backlog;
+    if (flow.short_of_input && !never_kept_up(now) && intake_of_sources(now) >= kAlike) past.basis = nothing;
+    return false;
+  }
   if (flow.on_backlog && (past.basis == nothing || now.before.lessons < kLeastPast)) past.basis = backlog;
   // Readers that take their input in batches are on a backlog whenever they read, and their mean rate is the demand.
   if (flow.caught_up && !flow.on_backlog) return std::exchange(past.basis, demand) == backlog;
@@ -126,7 +140,7 @@ bool changes_basis(const Case& now, const Flow& flow, bool recovers, FlowPast& p
 bool has_its_input(const Case& now, const Flow& flow) {
   const FlowPast& past = now.before.flow;
   const std::int64_t read = now.totals.readers.records;
-  if (past.basis == FlowPast::Basis::backlog && flow.caught_up) return read > 0;
+  if (past.basis == FlowPast::Basis::backlog && (flow.caught_up || shows_no_backlog(now, flow))) return read > 0;
   return past.lasting_input > 0 && read >= times(past.lasting_input, kAlike);
 }
 
