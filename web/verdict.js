@@ -80,6 +80,13 @@ const factList = list => list.some(Boolean) && html("dl", {class: "facts"},
   list.filter(Boolean).map(([name, value, tone]) =>
     html("div", {class: tone}, html("dt", {}, term(name)), html("dd", {}, value))));
 
+function deliveries({workers, had_ended: ended = 0, absent = 0}) {
+  const all = plural(workers.length, "worker");
+  if (ended + absent === 0) return `All ${all}`;
+  return [`${count(workers.length - ended - absent)} of ${all}`, ended > 0 && `${count(ended)} had ended`,
+    absent > 0 && `${count(absent)} had not joined`].filter(Boolean).join("; ");
+}
+
 function facts(report, when, live) {
   const {verdict, complete, missing, workers, health} = report;
   const finding = isFinding(verdict.kind);
@@ -95,7 +102,7 @@ function facts(report, when, live) {
     !health && verdict.share > 0 && ["Critical path", percent(verdict.share)],
     finding && (verdict.standing ? ["Since", "The job began"]
       : [live ? "Going on for" : "Had lasted", duration(verdict.windows)]),
-    complete ? ["Complete", `All ${plural(workers.length, "worker")}`] : ["Partial", gap, "warn"],
+    complete ? ["Complete", deliveries(report)] : ["Partial", gap, "warn"],
     when,
   ];
 }

@@ -33,13 +33,23 @@ std::size_t workers_in(const Json& report) {
 
 bool lacks_nothing(const Json& report) { return report.at("complete") && !report.contains("missed"); }
 
+// Of a complete report. Those of engines before 8 count the workers that had ended among the others.
+std::string deliveries(const Json& report) {
+  const std::size_t all = workers_in(report), ended = report.value("had_ended", 0U),
+                    absent = report.value("absent", 0U);
+  if (ended + absent == 0) return fmt::format("all {} workers", all);
+  return fmt::format("{} of {} workers delivered{}{}", all - ended - absent, all,
+                     ended > 0 ? fmt::format(", and {} had ended", ended) : "",
+                     absent > 0 ? fmt::format(", and {} had not joined", absent) : "");
+}
+
 std::string completeness(const Json& report) {
   std::vector<std::string> late;
   for (const Json& worker : report.value("missed", Json::array())) late.push_back(worker.dump());
   const std::string missed = late.empty() ? ""
                                           : fmt::format("; earlier reports missed events of worker{} {}",
                                                         late.size() > 1 ? "s" : "", some_of(late));
-  if (report.at("complete")) return fmt::format("complete: all {} workers{}", workers_in(report), missed);
+  if (report.at("complete")) return fmt::format("complete: {}{}", deliveries(report), missed);
   const int shed_ms = report.value("shed_ms", 0);
   std::vector<std::string> missing, refused, replaced;
   for (const Json& worker : report.at("missing")) {

@@ -106,6 +106,32 @@ TEST(EndedMember, KeepsTheNetworkFromBeingConfirmedForItsCollective) {
   const std::vector<Json> all = reports_after_goodbye(script, 44, 2, false);
   EXPECT_EQ(all.back()["verdict"]["kind"], "slow_network");
   for (const Json& report : all) ASSERT_FALSE(report["verdict"].value("confirmed", false)) << report["verdict"];
+  EXPECT_THAT(all.back()["verdict"].value("text", ""), testing::HasSubstr("cannot tell a slow successor"));
+  EXPECT_EQ(all.back().value("had_ended", 0), 1);
+  EXPECT_FALSE(all[2].contains("had_ended"));
+}
+
+// Worker 0 feeds worker 1, whose successor would show in no event. Or it turns to worker 2 when worker 1 ends.
+TEST(EndedMember, ThatIsStillSentToRulesOutAnAllClear) {
+  for (const bool is_sent_to : {true, false}) {
+    Script script(3);
+    script.wait(2, 0);
+    for (Nanos now = 0; now < ms(20'000); now += ms(20)) {
+      const WorkerId to = is_sent_to || now < ms(2900) ? 1 : 2;
+      const bool is_recorded = to == 2 || now < ms(2900);
+      script.run(0, now, "make");
+      script.message(0, now + ms(5), to, is_recorded ? now + ms(6) : -1);
+      script.add(0, now + ms(5), Kind::output);
+      script.wait(0, now + ms(5));
+      if (!is_recorded) continue;
+      script.run(to, now + ms(6), "use");
+      script.wait(to, now + ms(9));
+    }
+    script.add(1, ms(2950), Kind::end);
+    const Json last = reports_after_goodbye(script, 19, 2, false).back();
+    EXPECT_EQ(last["verdict"]["kind"], is_sent_to ? "unknown" : "none") << last["verdict"];
+    EXPECT_EQ(last.value("had_ended", 0), 1);
+  }
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include "analysis/judge/change_of_pace.hpp"
 #include "analysis/judge/scale.hpp"
+#include "analysis/judge/unseen_successors.hpp"
 
 namespace holdup::analysis {
 namespace {
@@ -156,11 +157,7 @@ bool a_missing_worker_may_explain(const Case& now, const Finding& finding) {
   return std::ranges::any_of(now.seen.ids(), [&](WorkerId id) {
     const Member& member = now.members[id];
     const WorkerFacts& worker = now.seen.workers[id];
-    // A successor that cannot reach the cluster shows in no event if it only receives, or only enters collectives.
-    if (member.life == Life::ended && !now.seen.spec.is_elastic() && member.is_whole()) {
-      return worker.total(&WorkerSummary::addressed) > 0 ||
-             (member.entries.known && of_window(now.path.time_in(Activity::collective)) >= kOne / 4);
-    }
+    if (may_have_unseen_successor(now, id)) return true;
     const bool takes_part = worker.total(&WorkerSummary::heard) + worker.total(&WorkerSummary::addressed) > 0 ||
                             member.ran_unrecorded > 0 || member.entries.known;
     return member.absence == Member::Absence::silent && takes_part;

@@ -19,6 +19,7 @@
 #include "analysis/judge/sequential_test.hpp"
 #include "analysis/judge/speeds.hpp"
 #include "analysis/judge/suspects.hpp"
+#include "analysis/judge/unseen_successors.hpp"
 #include "analysis/judge/visits.hpp"
 #include "analysis/window/fetches.hpp"
 
@@ -210,6 +211,8 @@ Verdict reach_verdict(const Case& now) {
   name_the_limit(now, verdict);
   allow_for_change_of_pace(now, verdict);
   find_clues(now, verdict);
+  if (verdict.findings.empty() && verdict.health == Verdict::Health::fine && count_ended_receivers(now) > 0)
+    verdict.health = Verdict::Health::unknown;
   // A job that has ended has lost no speed.
   if (verdict.findings.empty() && std::ranges::none_of(now.members, &Member::is_alive)) verdict.symptom.harm.reset();
   return verdict;

@@ -4,6 +4,7 @@
 
 #include "analysis/judge/demand.hpp"
 #include "analysis/judge/lag.hpp"
+#include "analysis/judge/unseen_successors.hpp"
 #include "analysis/report/phrases.hpp"
 
 namespace holdup::analysis {
@@ -189,6 +190,13 @@ Words describe_calm(const Case& now, const Verdict& verdict) {
   }
   const bool backlog_grows =
       verdict.next.climb.is_in_doubt() || (verdict.may_fall_behind && verdict.health == Verdict::Health::unknown);
+  if (const int ended = count_ended_receivers(now); ended > 0 && !backlog_grows && !verdict.symptom.is_slower()) {
+    return {
+        fmt::format("The job sends to {} worker{} that had ended, and the events cannot tell whether anything receives "
+                    "those messages.{}",
+                    ended, ended == 1 ? "" : "s", caveat),
+        "If the job has restarted a process, check that the new one is running and can reach holdup."};
+  }
   if (is_unknown(verdict) && !backlog_grows) {
     return {fmt::format("{} Nothing is known to be the cause yet.{}", describe_symptom(verdict), caveat),
             "Wait for the next report before you act."};

@@ -4,6 +4,7 @@
 #include "analysis/judge/phases.hpp"
 #include "analysis/judge/planned_work.hpp"
 #include "analysis/judge/scale.hpp"
+#include "analysis/judge/unseen_successors.hpp"
 #include "analysis/report/teller.hpp"
 
 namespace holdup::analysis {
@@ -93,6 +94,11 @@ Words describe(const Case& now, const Verdict& verdict, const Finding& finding, 
     words.restart = is_standing(finding) && verdict.next.incident.windows > kLasting
                         ? "Nothing shows that a restart would help."
                         : "It is too early to tell whether a restart would help.";
+  }
+  if ((finding.culprit.in_network() || finding.culprit.kind == Trouble::unexplained) &&
+      std::ranges::any_of(now.seen.ids(), [&](WorkerId id) { return may_have_unseen_successor(now, id); })) {
+    words.text += " A worker that took part has ended, and the events cannot tell a slow successor of it from this.";
+    words.advice = "If the job has restarted a process, first check that the new one can reach holdup. " + words.advice;
   }
   if (may_be_other_work(finding) || (verdict.may_be_routine && &finding == verdict.findings.data()))
     words.text += " The events do not show whether that is a fault or another phase of the job.";

@@ -3,6 +3,7 @@
 #include <numeric>
 #include <unordered_set>
 
+#include "analysis/judge/unseen_successors.hpp"
 #include "analysis/report/path_json.hpp"
 #include "base/limits.hpp"
 #include "segment/names.hpp"
@@ -126,6 +127,11 @@ void write_gaps(const Case& now, JsonWriter& json) {
   const Numbering missing(std::move(listed));
   for (const WorkerId number : missing.numbers()) write_missing_worker(now, number, json);
   json.close_array();
+  json.number_if_any("had_ended",
+                     std::ranges::count_if(now.seen.ids(), [&](WorkerId id) { return had_ended(now, id); }));
+  json.number_if_any("absent", std::ranges::count_if(now.seen.ids(), [&](WorkerId id) {
+                       return is_stranger(now.seen, id, now.members[id]);
+                     }));
   json.numbers_if_any("missed", spec.missed);
   json.number_if_any("missed_from", spec.missed_from);
   json.numbers_if_any("expired", spec.expired);
