@@ -29,9 +29,9 @@ Each has a paragraph of its own, so that changes to two of them merge. When you 
 
 **1264.** A step in the peers' dates hid a successor's failure. [Fixed](../one-rule-for-complete.md), with `Roster.AnEndDoesNotHideALaterFailureWhateverTheClocksSay`.
 
-**1301.** A process restarts cleanly and its successor cannot reach the cluster. Every later report is `complete`. [Fixed](../one-rule-for-complete.md), with `Unrecorded.*`, for a successor that sends messages. Open for one that only receives or enters collectives: the reports are `complete`, but no longer confirm the network (`EndedMember.*`).
+**1301.** A process restarts cleanly and its successor cannot reach the cluster. Every later report is `complete`. [Fixed](../one-rule-for-complete.md), with `Unrecorded.*`, for a successor that sends messages. No event can show one that only receives or enters collectives. Those reports [say what they cannot tell](../relaunches.md#a-successor-that-no-event-shows), with `EndedMember.*`, and still have `complete`.
 
-**1302.** An elastic job with no coordinator forgets a cut-off process after 60 s, and then gives `complete` all-clears. [Fixed](../one-rule-for-complete.md), with `Roster.AnElasticProcessThatIsCutOffIsListedUntilItIsHeard`. Open where another launch takes the job while all of it has been cut off for a minute, which the rule counts as a new launch.
+**1302.** An elastic job with no coordinator forgets a cut-off process after 60 s, and then gives `complete` all-clears. [Fixed](../one-rule-for-complete.md), with `Roster.AnElasticProcessThatIsCutOffIsListedUntilItIsHeard`, and [where another launch passes meanwhile](../relaunches.md), with `PassingLaunch.*`. The fix costs one kind of relaunch partial reports until `holdup dismiss`, which the known issues give.
 
 **1303.** Ctrl-C, SIGHUP, a container's stop, and a clean exit during a restart of the peers paged as crashes. [Fixed](../how-a-process-ends.md), with 465, 1193 and the `sigwait` forms of 1064 and 1242, by `test_run.py`, `test_engine_endings.py` and `Outage.AHelloThatComesAfterItsSourcesStopRevivesNothing`. A failure after a job's close is known only under `holdup run`.
 
@@ -97,7 +97,7 @@ Each has a paragraph of its own, so that changes to two of them merge. When you 
 
 **1351.** A worker that ran on beside a successor, and failed after that had ended, was not listed. It came with the new order of lives, and was never released. [Fixed](../one-rule-for-complete.md#a-failure-after-a-successors-end), with `sim_failure_after_a_spares_end`, `sim_end_taken_back_after_a_spares` and two tests of `Roster`.
 
-**1352.** By reading, the same worker stays unlisted if it first ends, and takes that end back only after the cluster has heard later from its process. The failure keeps the end's time, so it looks like an old one. No seed is known. Open.
+**1352.** The same worker stayed unlisted if it first ended, and took that end back only after the cluster had heard later from its process. [Fixed](../relaunches.md#an-end-that-is-taken-back-late), with `Roster.SoDoesOneThatEndsAndTakesThatBackLater`.
 
 **1353.** The simulation's slow links stay busy after an overload has ended, so `--fleet --overload 1799562573050` waits in vain for a complete report. One request of 195 segments reserves its link for over a minute, and neither its timeout nor `Overload::end` frees that. The seed passes if the links are freed, and so does that of `sim_open_943_slow_recovery`. This is a fault of the simulated network. Open, with `sim_open_1353_links_stay_busy`.
 

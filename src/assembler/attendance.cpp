@@ -10,9 +10,6 @@ namespace holdup::assembler {
 namespace roll_call {
 namespace {
 
-// So that a launch which comes back still knows which of its workers had finished.
-constexpr std::size_t kRunsRemembered = 4;
-
 // A life is kept while a source still states it, so that an old life cannot pass for its worker's latest.
 void forget_lives(Run& run) {
   std::set<WorkerId> stated;
@@ -52,7 +49,7 @@ void tidy_table(RollCall& call) {
               call.runs().begin() + static_cast<std::ptrdiff_t>(call.analysed_run) + 1);
   for (std::size_t i = call.runs().size() - 1; i > 0; --i) {
     Run& run = call.runs()[i];
-    if (!run.sources.empty() || std::ranges::count(call.result.table.absent, run.launch, &Run::launch) > 0) continue;
+    if (!run.sources.empty() || call.result.table.has_absent(run.launch)) continue;
     run.vouches.clear();
     run.untracked.reset();
     if (i >= kRunsRemembered) call.runs().erase(call.runs().begin() + static_cast<std::ptrdiff_t>(i));

@@ -24,7 +24,7 @@ class BareRollCall {
       for (const Run& run : *runs) {
         for (const auto& [id, source] : run.sources) {
           known_.insert(id);
-          listed_.insert(source.workers.begin(), source.workers.end());
+          if (!source.has_left) listed_.insert(source.workers.begin(), source.workers.end());
           if (runs == &table().absent) absent_workers_ += source.workers.size();
         }
       }

@@ -39,7 +39,7 @@ Vouched& learn(cluster::Vouches& known, const wire::Vouch& vouch, Nanos window_s
     return known.emplace(vouch.first, Vouched{.vouch = vouch, .written_off = is_past})->second;
   }
   Vouched& each = found->second;
-  each.superseded = false;
+  if (!vouch.released) each.superseded = each.outlived = false;
   const bool is_back = vouch.adopted && each.vouch.has_left() && !each.exited && vouch.began > each.vouch.until;
   if (is_back) return each = {.vouch = vouch};
   if (each.vouch.has_left() || (vouch.is_dismissed() && vouch.until < each.vouch.began && each.vouch.adopted))

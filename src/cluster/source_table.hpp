@@ -5,6 +5,7 @@
 // It is the job's roster. A source is active while its watermarks arrive, and silent otherwise. One that has long been
 // silent, or whose workers others have taken, is *absent*: it is out of its run until it is heard again, so nothing
 // waits for it and it has no say in launches or generations. It is listed until it leaves the roster (attendance.hpp).
+// One that leaves by a new launch is kept among the absent, unlisted, in case its own launch returns.
 //
 // Invariants:
 //  - There is at least one run, and the first is the one that is analysed.
@@ -43,11 +44,13 @@ struct Source {
   bool should_run = false;        // as it last stated, unless that has lapsed
   std::uint64_t lives_heard = 0;  // the greatest serial that it has stated
   bool superseded = false;        // while it was silent, its workers or its job were launched anew
+  WindowId outlived_in = 0;       // in which a process began while no member of its launch was heard, or 0
+  bool has_left = false;          // by a new launch of its job. It is kept in case its own launch was only cut off
 
   bool is_long_silent() const { return silent_windows >= kLeaseWindows; }
   bool operator==(const Source&) const = default;
   MSGPACK_DEFINE(began, process, workers, heard_until, silent_windows, member, set_aside, version, resumes_with,
-                 unstated, whereabouts, died_by, should_run, lives_heard, superseded)
+                 unstated, whereabouts, died_by, should_run, lives_heard, superseded, outlived_in, has_left)
 };
 
 struct LatestLife {
@@ -73,11 +76,12 @@ struct Vouched {
   bool came_back = false;    // its process was heard again after that
   bool exited = false;       // its process is known to have
   bool superseded = false;   // as a source is
+  bool outlived = false;     // likewise
   Unused unused;
 
   bool operator==(const Vouched&) const = default;
   MSGPACK_DEFINE(vouch, unused, answered, written_off, unused, unused, unused, unused, came_back, unused, unused,
-                 exited, superseded)
+                 exited, superseded, outlived)
 };
 using Vouches = std::multimap<WorkerId, Vouched>;  // by the first worker of each
 
@@ -121,6 +125,11 @@ struct SourceTable {
   std::set<WorkerId> ordered_out;         // by an operator, since the last window
 
   const Run& current() const { return runs.front(); }
+  // Whether any source of the launch is absent, and still on the roster.
+  bool has_absent(const wire::Launch& launch) const {
+    const auto found = std::ranges::find(absent, launch, &Run::launch);
+    return found != absent.end() && !std::ranges::all_of(std::views::values(found->sources), &Source::has_left);
+  }
   // Leaving out those that have been silent for too long to keep the job open.
   bool has_sources() const {
     const auto has_recent = [](const Run& run) {

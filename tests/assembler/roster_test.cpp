@@ -154,13 +154,47 @@ TEST_F(Roster, NotIfOneOfTheOthersComesBack) {
   EXPECT_THAT(at(300).spec.silent, ElementsAre(7));
 }
 
-TEST_F(Roster, NorIfItsLaunchHasAName) {
+// The job is cut off from window 2, and another launch runs from window 70 to 80. One of two members then returns.
+class PassingLaunch : public Roster, public testing::WithParamInterface<std::pair<wire::Launch, wire::Launch>> {};
+INSTANTIATE_TEST_SUITE_P(Launches, PassingLaunch,
+                         testing::Values(std::pair(wire::Launch{}, wire::Launch{}),
+                                         std::pair(kNamedElastic, wire::Launch{"b", 0}), std::pair(kUnnamed, kUnnamed),
+                                         std::pair(kPair, kPair), std::pair(kPair, wire::Launch{"b", 2})));
+
+TEST_P(PassingLaunch, CostsAJobThatWasOnlyCutOffNoMember) {
+  const auto& [own, other] = GetParam();
+  lose(add(own, {{0}}), 2, 99);
+  lose(add(own, {{1}}), 2, 299);
+  add(other, {{0, 700, 805}, {1, 700, 805}}, 805);
+  EXPECT_THAT(at(70).spec.expired, ElementsAre(0, 1));
+  for (int window = 70; window <= 80; ++window) EXPECT_TRUE(is_complete(window)) << window;
+  for (int window = 100; window < 300; ++window) ASSERT_THAT(at(window).spec.silent, ElementsAre(1)) << window;
+  EXPECT_TRUE(is_complete(300));
+}
+
+TEST_F(Roster, AMemberThatReturnsBringsBackOnlyItsOwnLaunch) {
+  lose(add({}, {{1}}), 2, 500);
+  lose(add({}, {{2, 700}}), 72, 199);
+  lose(add({}, {{3, 700}}), 72, 500);
+  add({}, {{4, 1400}});
+  EXPECT_TRUE(is_complete(199));
+  EXPECT_THAT(at(200).spec.silent, ElementsAre(3));
+}
+
+TEST_F(Roster, OnlyTheLastFewLaunchesAreRemembered) {
+  for (int launch = 0; launch < 9; ++launch) lose(add({}, {{1U + launch, launch * 100}}), launch * 10 + 2, 200);
+  add({}, {{0, 900}});
+  EXPECT_TRUE(is_complete(150));
+  EXPECT_EQ(at(150).table.absent.at(0).sources.size(), 4);
+}
+
+TEST_F(Roster, AProcessThatBeginsAloneDoesNotLaunchANamedRunAnew) {
   lose(add(kNamedElastic, {{7}}), 2, 500);
   add(kNamedElastic, {{0, 1000}});
   EXPECT_THAT(at(300).spec.silent, ElementsAre(7));
 }
 
-TEST_F(Roster, NorByTheTurnoverOfTheOthers) {
+TEST_F(Roster, TheTurnoverOfTheOthersIsNoNewLaunch) {
   lose(add({}, {{7}}), 2, 500);
   for (int turn = 0; turn < 10; ++turn) add({}, {{100U + turn, turn * 100, turn * 100 + 150}}, turn * 100 + 150);
   EXPECT_THAT(at(100).spec.silent, ElementsAre(7));
@@ -208,6 +242,17 @@ TEST_F(Roster, AWorkerThatRunsOnUnheardAndFailsOutlastsTheEndOfADouble) {
   add(kPair, {{1, 25, 29}}, 29);
   EXPECT_THAT(at(5).spec.silent, ElementsAre(1));
   EXPECT_THAT(at(70).spec.silent, ElementsAre(1));
+}
+
+TEST_F(Roster, SoDoesOneThatEndsAndTakesThatBackLater) {
+  const wire::SourceId first = add(kPair, {{0}, {1, 0, 43}});
+  lose(first, 2, 3);
+  add(kPair, {{1, 25, 29}}, 29);
+  for (int window = 7; window <= 9; ++window) {
+    tampers[window] = [](FencedWindow& fenced) { fenced.statements.front().lives.back().state = LifeState::failed; };
+  }
+  EXPECT_TRUE(is_complete(6));
+  EXPECT_THAT(at(9).spec.silent, ElementsAre(1));
 }
 
 TEST_F(Roster, SoDoesOneThatFailsLaterInTheSameWindow) {

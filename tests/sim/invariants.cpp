@@ -29,7 +29,8 @@ struct Standing {
   std::optional<WindowId> out;          // the last in which it expired or was replaced
   std::uint32_t closed_generation = 0;  // that of `closed`
 
-  bool moved = false;  // since it was last heard, others have run all its workers
+  bool moved = false;           // since it was last heard, others have run all its workers
+  bool was_relaunched = false;  // as it expired
 
   bool is_replaced() const { return registered && out > heard; }
 };
@@ -66,6 +67,8 @@ class Audit {
     for (; window_ <= last; ++window_) {
       const auto found = reports_.find(window_);
       report_ = found == reports_.end() ? nullptr : &found->second;
+      was_awaited_ = std::ranges::any_of(std::views::values(standings_),
+                                         [](const Standing& each) { return each.registered && !each.is_replaced(); });
       note_relaunches();
       take_words();
       check_acknowledged();
@@ -138,7 +141,7 @@ class Audit {
   }
 
   // A launch has been followed by a new one if another has the job. So has one with no name, or that has let all its
-  // processes go, if a process may have joined it while none of its members was heard.
+  // processes go, or whose coordinator has spoken since, if a process may have joined it while no member was heard.
   void note_relaunches() {
     if (report_ == nullptr) return;
     for (const Process& process : history_.processes) {
@@ -146,15 +149,32 @@ class Audit {
         return word.from <= window_ && window_ <= word.to && word.sent <= report_->seal.at;
       };
       const auto is_heard = [&](const Process& other) {
+        const auto outlasts_start = [&](const Life& life) {
+          return life.process == &other && life.closed > process.began + 2 * kClockSlack;
+        };
+        const auto is_goodbye = [](const Word& word) { return word.kind == WordKind::goodbye; };
         return other.launch == process.launch && standings_[&other].registered &&
-               has_filed(other, [](const Word&) { return true; });
+               has_filed(other, [](const Word&) { return true; }) &&
+               (std::ranges::none_of(other.words,
+                                     [&](const Word& word) { return is_goodbye(word) && may_be_filed(word); }) ||
+                (has_filed(other, is_goodbye) && std::ranges::any_of(history_.lives, outlasts_start)));
       };
-      const bool begins_one = (process.launch.run.empty() || may_have_let_all_go(process.launch)) &&
-                              !standings_[&process].registered && std::ranges::any_of(process.words, may_be_filed) &&
-                              std::ranges::none_of(history_.processes, is_heard);
+      const bool may_speak = std::ranges::any_of(process.words, may_be_filed);
+      const bool begins_alone =
+          !standings_[&process].registered && may_speak && std::ranges::none_of(history_.processes, is_heard);
       WindowId& last = relaunched(process.launch);
-      if (begins_one || launch() == nullptr || *launch() != process.launch) last = window_;
+      WindowId& alone = began_alone_[{process.launch.run, process.launch.workers}];
+      if (begins_alone) alone = window_;
+      if ((begins_alone && (process.launch.run.empty() || may_have_let_all_go(process.launch))) ||
+          launch() == nullptr || *launch() != process.launch)
+        last = window_;
+      if (may_speak && may_coordinate(process)) last = std::max(last, alone);
     }
+  }
+
+  bool may_coordinate(const Process& process) const {
+    return process.coordinated_from <= report_->seal.at ||
+           std::ranges::count(history_.vouches, &process, &History::Vouch::coordinator) > 0;
   }
 
   // Whether its coordinators have dismissed or released every process that the cluster surely knows of, and some.
@@ -251,14 +271,20 @@ class Audit {
       demand(events <= lacking[worker], "promise 3: worker {} lacks fewer events than it is said to", worker);
   }
 
-  // A job of which nothing is heard gets no reports, once it no longer waits for anybody.
-  bool has_closed_without(const Standing& standing) const { return report_ == nullptr && standing.is_replaced(); }
+  // A job of which nothing is heard gets no reports, once it no longer waits for anybody. The launch that then opens it
+  // only announces that the process has left.
+  bool has_closed_without(const Process& process) const {
+    const Standing& standing = standing_of(&process);
+    if (report_ == nullptr || !standing.is_replaced()) return standing.is_replaced();
+    const auto& expired = report_->manifest.expired_sources;
+    return std::ranges::find_first_of(expired, process.sources) != expired.end() && !was_awaited_;
+  }
 
   // Invariant 2. A report can name only the workers that it has been told of; `missed` follows for the others.
   void check_registered() const {
     for (const auto& [id, segment] : history_.segments_of(window_)) {
       const Standing& standing = standing_of(segment.life->process);
-      if (!standing.registered || is_whole(id, segment) || has_closed_without(standing)) continue;
+      if (!standing.registered || is_whole(id, segment) || has_closed_without(*segment.life->process)) continue;
       const WorkerId worker = id.second.worker;
       demand(report_ != nullptr, "promise 3: {} is registered and lost events, and there is no report",
              segment.life->process->address);
@@ -274,7 +300,7 @@ class Audit {
       const auto may_have_left = [&](const Word& word) {
         return word.kind == WordKind::goodbye && word.from < window_;
       };
-      if (!standing.registered || has_closed_without(standing) || std::ranges::any_of(process.words, may_close) ||
+      if (!standing.registered || has_closed_without(process) || std::ranges::any_of(process.words, may_close) ||
           std::ranges::any_of(process.words, may_have_left)) {
         continue;
       }
@@ -496,6 +522,7 @@ class Audit {
                "promise 3: {} leaves the roster with no right to, with worker {}", process.address, worker);
       }
       standing.registered = false;
+      standing.was_relaunched = is_relaunched;
       standing.named.clear();
       standing.expired = standing.out = window_;
     }
@@ -627,11 +654,25 @@ class Audit {
     return std::ranges::any_of(lives_of(worker), [&](const Life* life) {
       const Standing& standing = standing_of(life->process);
       if (standing.departed || standing.closed == window_ || life->opened > report_->seal.at) return false;
-      const WindowId since = standing.expired && standing.expired < window_ ? *standing.expired + 1 : 0;
+      const bool has_left = standing.expired && standing.expired < window_ && !has_launch_returned(*life->process);
+      const WindowId since = has_left ? *standing.expired + 1 : 0;
       return std::ranges::any_of(life->process->words, [&](const Word& word) {
         return word.sent <= report_->seal.at && word.from <= window_ && word.to >= since;
       });
     });
+  }
+
+  // Whether the process left by a new launch, and another of its own launch may have been heard again after that began.
+  bool has_launch_returned(const Process& process) const {
+    const Standing& standing = standing_of(&process);
+    return standing.was_relaunched && std::ranges::any_of(history_.processes, [&](const Process& other) {
+             const auto closes_later = [&](const Word& word) {
+               return word.kind != WordKind::hello && word.sent <= report_->seal.at && word.from <= window_ &&
+                      word.from > *standing.expired;
+             };
+             return &other != &process && other.launch == process.launch && standing_of(&other).out &&
+                    std::ranges::any_of(other.words, closes_later);
+           });
   }
 
   bool may_have_failed(WorkerId worker) const {
@@ -732,8 +773,9 @@ class Audit {
   std::map<WorkerId, std::vector<const Life*>> lives_of_;
   std::map<std::uint32_t, wire::Launch> launches_;  // by generation
   std::map<const Process*, Standing> standings_;
-  std::map<std::pair<std::string, std::uint32_t>, WindowId> relaunches_;
+  std::map<std::pair<std::string, std::uint32_t>, WindowId> relaunches_, began_alone_;
   std::map<WorkerId, WindowId> announced_;  // the last report that had each under `expired`
+  bool was_awaited_ = false;                // any process, as the window began
   WindowId window_ = 0;
   const Report* report_ = nullptr;  // its own, if it has one
 };

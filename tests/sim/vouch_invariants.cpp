@@ -136,9 +136,18 @@ class VouchAudit {
       return;
     for (const auto& [worker, reason] : report_.missing) {
       demand(!vouch.covers(worker) || reason != "silent" || report_.terminated.contains(worker) ||
-                 report_.heard.contains(worker) || is_in_dispute(vouch) || is_reused(history_, vouch),
+                 report_.heard.contains(worker) || is_in_dispute(vouch) || is_reused(history_, vouch) ||
+                 has_failed(worker, vouch) || is_shared(history_, vouch),
              "worker {} was stopped on purpose, and is listed as if it had failed", worker);
     }
+  }
+
+  // By its own process's word, before the dismissal.
+  bool has_failed(WorkerId worker, const History::Vouch& vouch) const {
+    return std::ranges::any_of(history_.lives, [&](const History::Life& life) {
+      return life.key.worker == worker && life.process->launch == *launch_ && life.failed < vouch.until &&
+             life.process->stopped <= report_.seal.at;
+    });
   }
 
   // Another coordinator stands by the process, or has called it lost.
@@ -186,6 +195,11 @@ bool is_reused(const History& history, const History::Vouch& vouch) {
     return &other != &vouch && other.coordinator->launch == vouch.coordinator->launch && !other.adopted &&
            !vouch.adopted && (other.covers(vouch.first) || vouch.covers(other.first));
   });
+}
+
+bool is_shared(const History& history, const History::Vouch& vouch) {
+  const std::set<const History::Process*> tenants = tenants_of(history, vouch);
+  return tenants.size() > 1 && std::ranges::any_of(tenants, [](const auto* each) { return each->stopped != kNever; });
 }
 
 std::set<const History::Process*> tenants_of(const History& history, const History::Vouch& vouch) {

@@ -70,8 +70,6 @@ class Absence {
   Absence(RollCall& call, const wire::Launch& launch, SourceId id, Source& known)
       : call_(call), run_(std::ranges::find(call.runs(), launch, &Run::launch) - call.runs().begin()), known_(known) {
     const bool is_remembered = run_ < call.runs().size();
-    if (call.vouchings.contains(run_) && call.vouchings.at(run_).is_adopted(known.workers.front()))
-      known.superseded = false;
     known.superseded |= is_remembered && has_successors(call, call.runs()[run_], id, known);
     is_doubled_ = is_remembered && is_taken_over(call.runs()[run_], id, known, [](const LatestLife&) { return true; });
     const auto stays = [&](SourceId other) { return !call.leaves(other); };
@@ -81,14 +79,22 @@ class Absence {
 
   std::size_t run() const { return run_; }
   bool has_exited() const { return known_.died_by != 0 && known_.died_by < call_.end; }
-  // A new launch says nothing of whether the last has stopped, so that is listed for a while all the same.
-  bool has_left() const {
+  bool is_known_to_have_left() const {
     const auto has_come = [&](const wire::Vouch& vouch) { return vouch.has_left() && vouch.until < call_.end; };
-    return has_exited() || is_ordered_out(call_, known_) || is_dismissed(call_, run_, known_, has_come) ||
-           (is_relaunched_ && known_.is_long_silent());
+    return has_exited() || is_ordered_out(call_, known_) || is_dismissed(call_, run_, known_, has_come);
+  }
+  // A new launch says nothing of whether the last has stopped, so that is listed for a while all the same.
+  bool has_left() const { return is_known_to_have_left() || (is_relaunched_ && known_.is_long_silent()); }
+  bool leaves_with_its_launch() const {
+    return !is_known_to_have_left() && (known_.outlived_in != 0 || !is_analysed());
   }
   bool is_relaunched() const { return is_relaunched_; }
   bool is_released() const { return is_dismissed(call_, run_, known_, std::mem_fn(&wire::Vouch::released)); }
+  // A release may be known in hindsight, before its time has come.
+  bool is_let_go() const {
+    return is_dismissed(call_, run_, known_,
+                        [&](const wire::Vouch& each) { return each.released && each.until < call_.end; });
+  }
   bool may_be_accused() const { return is_analysed() && !is_relaunched_ && !is_doubled_ && !is_released(); }
 
  private:
@@ -105,35 +111,31 @@ void count_silence(const RollCall& call, Source& known) {
   if (known.silent_windows >= call.fenced.lease) known.silent_windows = kLeaseWindows;
 }
 
-}  // namespace
-
-// If its launch has no name, or its coordinator has closed and let all its processes go, a job is launched anew when a
-// process begins while none that is known is heard. Should one of those be heard after all, they were only cut off.
-void note_relaunches(RollCall& call) {
-  for (std::size_t i = 0; i < call.before.runs.size(); ++i) {
-    Run& run = call.runs()[i];
-    const auto is_dismissed = [](const auto& entry) { return entry.second.vouch.is_dismissed(); };
-    const auto is_released = [](const auto& entry) { return entry.second.vouch.released; };
-    const bool has_closed =
-        std::ranges::any_of(run.vouches, is_released) ||
-        (call.before.runs[i].sources.empty() && std::ranges::count(call.before.absent, run.launch, &Run::launch) == 0);
-    const bool may_be_over = run.launch.run.empty() ||
-                             (!run.vouches.empty() && has_closed && std::ranges::all_of(run.vouches, is_dismissed));
-    bool any_new = false, any_known = false, any_back = false;
-    for (const auto& [id, known] : run.sources) {
-      if (!call.showings.at(id).is_heard()) continue;
-      (call.showings.at(id).known_until == kNever ? any_new : any_known) = true;
-      any_back |= known.superseded && call.showings.at(id).closed;
+// Keeps the sources of the last few launches that have left, in the room that the roster's own leave.
+void bound_former(RollCall& call, std::size_t workers) {
+  std::vector<std::tuple<Nanos, SourceId, Run*>> latest_first;
+  for (Run& absent : call.result.table.absent) {
+    for (const auto& [id, known] : absent.sources) {
+      if (known.has_left) latest_first.emplace_back(-known.heard_until, id, &absent);
     }
-    if (!any_back && (!any_new || any_known || !may_be_over)) continue;
-    const auto absent = std::ranges::find(call.result.table.absent, run.launch, &Run::launch);
-    for (auto& [id, known] : run.sources) known.superseded = !any_back && !call.showings.at(id).is_heard();
-    for (auto& [first, vouched] : run.vouches) vouched.superseded = !any_back;
-    if (!any_back) run.untracked.reset();
-    if (absent == call.result.table.absent.end()) continue;
-    for (auto& [id, known] : absent->sources) known.superseded = !any_back;
+  }
+  std::ranges::sort(latest_first);
+  std::set<std::pair<const Run*, WindowId>> launches;
+  std::size_t kept = 0;
+  for (const auto& [age, id, absent] : latest_first) {
+    const Source& known = absent->sources.at(id);
+    if (launches.size() < kRunsRemembered) launches.emplace(absent, known.outlived_in);
+    const bool has_room = kept < kLongAbsentKept && workers + known.workers.size() <= kAbsentWorkersKept;
+    if (has_room && known.died_by == 0 && launches.contains({absent, known.outlived_in})) {
+      ++kept;
+      workers += known.workers.size();
+    } else {
+      absent->sources.erase(id);
+    }
   }
 }
+
+}  // namespace
 
 void stop_waiting(RollCall& call) {
   for (auto& [id, showing] : call.showings) {
@@ -157,17 +159,21 @@ void list_absent(RollCall& call) {
   std::vector<std::tuple<std::uint32_t, Nanos, SourceId, Run*>> by_silence;
   for (Run& absent : call.result.table.absent) {
     for (auto& [id, known] : absent.sources) {
+      if (known.has_left) continue;
       if (!call.showings.contains(id)) count_silence(call, known);
       by_silence.emplace_back(known.silent_windows, -known.heard_until, id, &absent);
     }
   }
   std::ranges::sort(by_silence);
+  const bool had_closed = !call.before.has_sources();
   std::size_t workers = 0, long_absent = 0;
   for (const auto& [silence, age, id, absent] : by_silence) {
     Source& known = absent->sources.at(id);
     const Absence absence(call, absent->launch, id, known);
-    if (absence.is_released()) known.silent_windows = kLeaseWindows;  // so it does not keep the job open
-    for (const WorkerId worker : call.showings.contains(id) ? std::vector<WorkerId>() : known.workers)
+    if (absence.is_let_go()) known.silent_windows = kLeaseWindows;  // so it does not keep the job open
+    // A launch that opens a closed job owes nothing for the one before it.
+    const bool is_listed = !call.showings.contains(id) && !(had_closed && absence.is_relaunched());
+    for (const WorkerId worker : is_listed ? known.workers : std::vector<WorkerId>())
       absence.may_be_accused() ? list_silent(call, worker) : void(call.replaced.insert(worker));
     const bool counts = absent->launch.is_elastic() && known.is_long_silent();
     if (!absence.has_left()) {
@@ -182,8 +188,13 @@ void list_absent(RollCall& call) {
     if (absence.has_exited()) call.note_exit(absence.run(), known);
     call.result.expired.push_back(id);
     call.expired.insert(known.workers.begin(), known.workers.end());
-    absent->sources.erase(id);
+    if (absence.has_left() && absence.leaves_with_its_launch()) {
+      known.has_left = known.superseded = true;
+    } else {
+      absent->sources.erase(id);
+    }
   }
+  bound_former(call, workers);
   std::erase_if(call.result.table.absent, [](const Run& run) { return run.sources.empty(); });
   std::ranges::sort(call.result.expired);
   std::ranges::sort(call.result.replaced);

@@ -37,19 +37,20 @@ void settle_rivals(const RollCall& call, Run& run) {
   }
 }
 
-// A life may run on beside a successor, and fail after that has ended. Only the times show that. They count only as the
-// failure is first heard of, so that one which a successor has mended never comes back.
-bool fails_after(const RollCall& call, const LatestLife& life, const LatestLife& other) {
+// A life may run on beside a successor, and stop after that has ended. Only the times show that. They count only as the
+// stop is first heard of, so that a failure which a successor has mended never comes back. An end counts too, as it may
+// yet be taken back.
+bool stops_after(const RollCall& call, const LatestLife& life, const LatestLife& other) {
   const auto showing = call.showings.find(life.source);
-  return life.is_lost() && other.state == LifeState::ended && life.until > other.until &&
-         showing != call.showings.end() && life.until > showing->second.known_until;
+  return (life.is_lost() || life.state == LifeState::ended) && other.state == LifeState::ended &&
+         life.until > other.until && showing != call.showings.end() && life.until > showing->second.known_until;
 }
 
 // A life that ran wholly unheard may be stale, so the times must agree that it is the later one. Only a failure needs
 // no such proof against an end, which must never hide it.
 bool prevails(const RollCall& call, WorkerId worker, const LatestLife& life, const LatestLife& latest) {
-  if (fails_after(call, life, latest)) return true;
-  if (fails_after(call, latest, life) && life.until > call.start) return false;
+  if (stops_after(call, life, latest)) return true;
+  if (stops_after(call, latest, life) && life.until > call.start) return false;
   const bool breaks_an_end = life.state != LifeState::ended && latest.state == LifeState::ended;
   const bool may_be_stale = !ran_in_window(call, worker, life) && !breaks_an_end && life.began < latest.until;
   if (!runs_on(call, life) && (!is_news(call, life) || may_be_stale)) return false;

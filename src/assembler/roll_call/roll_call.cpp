@@ -20,7 +20,7 @@ Run* RollCall::among_absent(SourceId id) {
 void RollCall::admit(const wire::Launch& launch, SourceId id, Source known) {
   Run& run = run_of(runs(), launch);
   if (run.sources.empty()) run.began = known.began;
-  known.member = false;
+  known.member = known.has_left = false;
   run.sources[id] = std::move(known);
   showings[id].run = static_cast<std::size_t>(&run - runs().data());
 }

@@ -18,6 +18,8 @@ using wire::SourceId;
 using wire::Statement;
 
 inline constexpr Nanos kNever = std::numeric_limits<Nanos>::max();
+// So that a launch which comes back still knows its members, and which of its workers had finished.
+inline constexpr std::size_t kRunsRemembered = 4;
 
 constexpr std::uint16_t bit(int slice) { return static_cast<std::uint16_t>(1U << static_cast<unsigned>(slice)); }
 
@@ -115,8 +117,12 @@ void list_owed(RollCall& call);
 // vanishing.cpp
 void note_vanishing(RollCall& call);
 
-// expiry.cpp
+// relaunches.cpp
 void note_relaunches(RollCall& call);
+void forget_superseded_vouches(RollCall& call, Run& run);
+void note_adoptions(RollCall& call, std::size_t run);
+
+// expiry.cpp
 void stop_waiting(RollCall& call);
 void list_absent(RollCall& call);
 

@@ -210,18 +210,11 @@ void hear_coordinators(RollCall& call) {
     cluster::Turnout& turnout = call.turnouts[i];
     const auto polled = std::ranges::find(call.fenced.polled, call.runs()[i].launch, &cluster::Turnout::launch);
     if (polled != call.fenced.polled.end()) turnout.hindsight = polled->hindsight;
-    // The vouches of a launch go with the last of its sources, once another has followed it.
     Run& run = call.runs()[i];
-    const auto has_superseded = [&](const Run& each) {
-      return each.launch == run.launch &&
-             std::ranges::any_of(std::views::values(each.sources),
-                                 [](const Source& known) { return known.superseded && !known.is_long_silent(); });
-    };
-    const auto is_superseded = [](const auto& entry) { return entry.second.superseded; };
-    if (!has_superseded(run) && std::ranges::none_of(call.result.table.absent, has_superseded))
-      std::erase_if(run.vouches, is_superseded);
+    forget_superseded_vouches(call, run);
     call.vouchings.try_emplace(i, i < call.before.runs.size() ? call.before.runs[i] : kNew, run.vouches, turnout,
                                call.fenced.window);
+    note_adoptions(call, i);
   }
 }
 

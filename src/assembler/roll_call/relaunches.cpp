@@ -1,0 +1,126 @@
+// Decides whether a job has been launched anew under the same `run`, and undoes that if it was only cut off.
+//
+// A process that begins while no member is heard *outlives* them all. They are then superseded if their launch has no
+// name, if its coordinator had closed it, or once a new coordinator speaks without adopting them. If one of them is
+// heard again, at any time, those that were outlived with it are members as before.
+#include <algorithm>
+#include <ranges>
+
+#include "assembler/roll_call/roll_call.hpp"
+
+namespace holdup::assembler::roll_call {
+namespace {
+
+// Whether they are in the run or absent from it.
+std::vector<std::pair<SourceId, Source*>> sources_of(RollCall& call, Run& run) {
+  std::vector<std::pair<SourceId, Source*>> all;
+  for (auto& [id, known] : run.sources) all.emplace_back(id, &known);
+  const auto absent = std::ranges::find(call.result.table.absent, run.launch, &Run::launch);
+  if (absent == call.result.table.absent.end()) return all;
+  for (auto& [id, known] : absent->sources) all.emplace_back(id, &known);
+  return all;
+}
+
+bool is_newcomer(const RollCall& call, SourceId id) {
+  return call.showings.contains(id) && call.showings.at(id).known_until == kNever;
+}
+
+// A member that stopped in this window before the newcomer began does not count.
+bool begins_alone(const RollCall& call, const Run& run) {
+  Nanos began = kNever, heard_until = 0;
+  for (const auto& [id, known] : run.sources) {
+    const Showing& showing = call.showings.at(id);
+    if (is_newcomer(call, id)) {
+      began = std::min(began, known.began);
+    } else if (showing.is_heard()) {
+      heard_until = std::max(heard_until, showing.spoke && !showing.departs ? kNever : known.heard_until);
+    }
+  }
+  return began != kNever && heard_until - kSliceLength <= began;
+}
+
+bool was_closed_by_its_coordinator(const RollCall& call, const Run& before) {
+  const auto is_dismissed = [](const auto& entry) { return entry.second.vouch.is_dismissed(); };
+  const auto is_released = [](const auto& entry) { return entry.second.vouch.released; };
+  return !before.vouches.empty() && std::ranges::all_of(before.vouches, is_dismissed) &&
+         (std::ranges::any_of(before.vouches, is_released) ||
+          (before.sources.empty() && !call.before.has_absent(before.launch)));
+}
+
+bool has_new_coordinator(const RollCall& call, const Run& run) {
+  return std::ranges::any_of(call.fenced.statements, [&](const Statement& statement) {
+    if (!statement.coordinated && statement.vouches.empty()) return false;
+    const auto known = run.sources.find(statement.source);
+    return known != run.sources.end() && known->second.outlived_in == 0;
+  });
+}
+
+// The workers that a passing launch ran and ended may still run in the source.
+void restore_member(Run& run, SourceId id, Source& known) {
+  for (const WorkerId worker : known.outlived_in != 0 ? known.workers : std::vector<WorkerId>()) {
+    const auto life = run.lives.find(worker);
+    if (life != run.lives.end() && life->second.state == LifeState::ended && life->second.source != id &&
+        !run.sources.contains(life->second.source))
+      run.lives.erase(life);
+  }
+  known.superseded = known.has_left = false;
+  known.outlived_in = 0;
+}
+
+// Returns whether any has come back.
+bool note_returns(RollCall& call, Run& run) {
+  std::set<WindowId> returned;
+  for (auto& [id, known] : run.sources) {
+    if (!call.showings.at(id).closed || (!known.superseded && known.outlived_in == 0)) continue;
+    returned.insert(std::exchange(known.outlived_in, 0));
+  }
+  if (returned.empty()) return false;
+  for (const auto& [id, known] : sources_of(call, run)) {
+    if (!known->has_left || returned.contains(known->outlived_in)) restore_member(run, id, *known);
+  }
+  for (auto& [first, vouched] : run.vouches) vouched.superseded = vouched.outlived = false;
+  return true;
+}
+
+void outlive(RollCall& call, Run& run) {
+  for (const auto& [id, known] : sources_of(call, run)) {
+    if (!is_newcomer(call, id) && !known->has_left && known->outlived_in == 0) known->outlived_in = call.fenced.window;
+  }
+  for (auto& [first, vouched] : run.vouches) vouched.outlived = true;
+}
+
+void supersede(RollCall& call, Run& run) {
+  for (const auto& [id, known] : sources_of(call, run)) known->superseded |= known->outlived_in != 0;
+  for (auto& [first, vouched] : run.vouches) vouched.superseded |= vouched.outlived;
+}
+
+}  // namespace
+
+void note_relaunches(RollCall& call) {
+  for (std::size_t i = 0; i < call.runs().size(); ++i) {
+    Run& run = call.runs()[i];
+    if (note_returns(call, run) || i >= call.before.runs.size()) continue;
+    const bool is_alone = begins_alone(call, run);
+    if (is_alone) outlive(call, run);
+    const bool was_over = run.launch.run.empty() || was_closed_by_its_coordinator(call, call.before.runs[i]);
+    if (is_alone && was_over) run.untracked.reset();
+    if ((is_alone && was_over) || has_new_coordinator(call, run)) supersede(call, run);
+  }
+}
+
+// The vouches of a launch go with the last of its sources, once another has followed it.
+void forget_superseded_vouches(RollCall& call, Run& run) {
+  const auto is_listed = [](const auto& each) { return each.second->superseded && !each.second->is_long_silent(); };
+  if (std::ranges::none_of(sources_of(call, run), is_listed))
+    std::erase_if(run.vouches, [](const auto& entry) { return entry.second.superseded; });
+}
+
+void note_adoptions(RollCall& call, std::size_t run) {
+  for (const auto& [id, known] : sources_of(call, call.runs()[run])) {
+    if (known->has_left || !call.vouchings.at(run).is_adopted(known->workers.front())) continue;
+    known->superseded = false;
+    known->outlived_in = 0;
+  }
+}
+
+}  // namespace holdup::assembler::roll_call
