@@ -9,6 +9,11 @@ namespace {
 
 constexpr Nanos kVouchLasts = 60 * kSecond;  // after its dismissal
 
+bool may_have_exited(const History::Process* process) {
+  return process->stopped != kNever ||
+         std::ranges::count(process->words, wire::Statement::Kind::goodbye, &History::Word::kind) > 0;
+}
+
 class VouchAudit {
  public:
   VouchAudit(const History& history, const Reports& reports, const Report& report, const wire::Launch* launch,
@@ -93,7 +98,7 @@ class VouchAudit {
     });
   }
 
-  // Whether the process may have left the roster. invariants.cpp checks that it had the right to.
+  // Whether the process may have left the roster. audit/departures.cpp checks that it had the right to.
   bool may_have_left(const History::Process& process) const {
     const auto is_goodbye = [&](const History::Word& word) {
       return word.kind == wire::Statement::Kind::goodbye && word.from < window_ && word.sent <= report_.seal.at;
@@ -146,7 +151,7 @@ class VouchAudit {
   bool has_failed(WorkerId worker, const History::Vouch& vouch) const {
     return std::ranges::any_of(history_.lives, [&](const History::Life& life) {
       return life.key.worker == worker && life.process->launch == *launch_ && life.failed < vouch.until &&
-             life.process->stopped <= report_.seal.at;
+             may_have_exited(life.process);
     });
   }
 
@@ -154,7 +159,8 @@ class VouchAudit {
   bool is_in_dispute(const History::Vouch& vouch) const {
     return std::ranges::any_of(history_.vouches, [&](const History::Vouch& other) {
       return &other != &vouch && other.first == vouch.first &&
-             (vouch.released || other.dismissal == wire::Dismissal::lost);
+             (vouch.released || other.dismissal == wire::Dismissal::lost ||
+              (other.adopted && other.began > vouch.until));
     });
   }
 
@@ -199,7 +205,7 @@ bool is_reused(const History& history, const History::Vouch& vouch) {
 
 bool is_shared(const History& history, const History::Vouch& vouch) {
   const std::set<const History::Process*> tenants = tenants_of(history, vouch);
-  return tenants.size() > 1 && std::ranges::any_of(tenants, [](const auto* each) { return each->stopped != kNever; });
+  return tenants.size() > 1 && std::ranges::any_of(tenants, may_have_exited);
 }
 
 std::set<const History::Process*> tenants_of(const History& history, const History::Vouch& vouch) {
