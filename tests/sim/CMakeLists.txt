@@ -5,7 +5,7 @@ target_include_directories(holdup_sim_parts PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(holdup_sim_parts PUBLIC holdup_base)
 
 # The whole cluster from one seed. scripts/simulate runs many seeds side by side.
-file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+file(GLOB sources CONFIGURE_DEPENDS *.cpp audit/*.cpp upkeep/*.cpp)
 list(FILTER sources EXCLUDE REGEX "/simulate[.]cpp$")
 add_library(holdup_sim STATIC ${sources})
 target_link_libraries(holdup_sim PUBLIC holdup_sim_parts holdup_client holdup_peer holdup_traces)
