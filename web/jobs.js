@@ -21,6 +21,7 @@ export function troubleOf(job, now) {
     return {tone: toneOf(job, job.health), label: KINDS[job.kind] || job.kind,
       detail: [job.culprit !== "the job" && job.culprit, qualifier(job)].filter(Boolean).join(", ")};
   }
+  if (job.breached) return {tone: "bad", label: "Breached"};
   if (job.complete === false) return {tone: "warn", label: "Partial", detail: `${count(job.missing)} missing`};
   return job.kind === "unknown" ? {tone: "warn", label: KINDS.unknown} : null;
 }

@@ -4,6 +4,7 @@ import {aboutLinks, blamesStep, culprits} from "./culprit.js";
 import {html, table, term} from "./dom.js";
 import {causeOf, ends, headline, restartAdvice, sentence, subject} from "./findings.js";
 import {partLink} from "./lookup.js";
+import {ignoredSettings, objectiveFacts, unmetObjectives} from "./objectives.js";
 import {linkToPart} from "./place.js";
 import {rowOf} from "./rows.js";
 import {
@@ -40,7 +41,7 @@ function gist(report) {
   }
   if (verdict.kind === "none" && complete) {
     const title = verdict.saturated ? "The job is at its limit" : "Nothing is holding the job up";
-    return {tone: "good", label: KINDS.none, title};
+    return unmetObjectives(report) || {tone: "good", label: KINDS.none, title};
   }
   const lost = lostProcesses(report);
   const title = complete ? "There is no verdict for this second"
@@ -187,9 +188,11 @@ export function verdictCard({report, live}, when, warning) {
   return card(summary(report), [
     html("p", {class: "text"}, verdict.text),
     (complete || verdict.kind !== "none") && html("p", {class: "text advice"}, verdict.advice),
-    [warning, ...caveats(report)].filter(Boolean).map(text => html("p", {class: "caveat"}, text)),
+    [warning, ...caveats(report), ...ignoredSettings(report)].filter(Boolean)
+      .map(text => html("p", {class: "caveat"}, text)),
     all.length > 1 && findingsTable("Culprits", all),
     factList([...healthFacts(report), ...remedyFacts(verdict)]), factList(facts(report, when, live)),
+    factList(objectiveFacts(report)),
     verdict.notes && verdict.notes.length > 0 && findingsTable("Notes: these do little harm", verdict.notes),
   ], chain(report));
 }

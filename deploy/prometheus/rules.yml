@@ -4,13 +4,31 @@
 groups:
   - name: holdup
     rules:
-      # It has no label for the verdict, so one that changes its wording does not page again. The look-back carries it
-      # over a short outage of holdup itself. It is of the merged value, or a dead peer's last word would count.
-      # Its summary names a culprit only once that is confirmed.
+      # One series for each job, with the labels that it has given itself. The job's alerts below take them from here.
+      # If your scrape job gives each peer other labels of its own, add those to both lists of `without`.
+      - record: holdup:job_labels
+        expr: >-
+          max without (instance, pod) (holdup_job_labels)
+          or on (job, job_name) max without (instance, pod) (last_over_time(holdup_job_labels[2m]))
+          or on (job, job_name) group by (job, job_name)
+          (last_over_time(holdup_harmed_seconds[3m]) or holdup_harmed_seconds or holdup_vanished or holdup_missing_workers)
+
+      # The peers say when harm should page, and keep its labels `kind` and `host` as they were then. So a verdict that
+      # changes does not page again. The look-back carries the alert over a short outage of holdup itself. It is of the
+      # merged value, or a dead peer's last word would count. The last branch is for peers of an earlier release.
+      # The summary names a culprit only once that is confirmed.
       - alert: HoldupPersistentCulprit
         expr: >-
-          (max by (job, job_name) (holdup_harmed_seconds)
+          (topk by (job, job_name) (1,
+          max by (job, job_name, kind, host) (holdup_paging_seconds)
+          or (last_over_time((max by (job, job_name, kind, host) (holdup_paging_seconds))[2m:5s])
+          and on (job, job_name) last_over_time((max by (job, job_name) (holdup_harmed_seconds))[2m:5s]) > 0
+          unless on (job, job_name) holdup_harmed_seconds))
+          or on (job, job_name)
+          ((max by (job, job_name) (holdup_harmed_seconds)
           or last_over_time((max by (job, job_name) (holdup_harmed_seconds))[2m:5s])) >= 60
+          unless on (job, job_name) last_over_time(holdup_objectives_for_seconds[3m])))
+          * on (job, job_name) group_right (kind, host) holdup:job_labels
         labels:
           severity: critical
         annotations:
@@ -22,7 +40,11 @@ groups:
             {{- else }}{{ if printf "holdup_silent{job=%q,job_name=%q} == 1" $labels.job $labels.job_name | query -}}
             : no worker is sending events{{ end }}{{ end }}
           description: >-
-            It has been slower or stopped for {{ $value | humanizeDuration }}.
+            {{ with printf "max by (objective) (holdup_objective_met{job=%q,job_name=%q}) == 0" $labels.job $labels.job_name | query -}}
+            It has been harmed for {{ $value | humanizeDuration }}, and does not meet its objective for
+            {{- range $i, $each := sortByLabel "objective" . }}{{ if $i }} or{{ end }} {{ label "objective" $each }}{{ end }}.
+            {{- else -}}
+            It has been slower or stopped for {{ $value | humanizeDuration }}.{{ end }}
             {{- with printf "topk(1, holdup_incident_advice{job=%q,job_name=%q})" $labels.job $labels.job_name | query }}
             {{- with first . }}{{ with label "op" . }} The operator is {{ . }}.{{ end }}
             {{ label "advice" . }} It began at {{ label "link" . }} .{{ end }}{{ end }}
@@ -38,8 +60,9 @@ groups:
 
       - alert: HoldupSlowerButKeepingUp
         expr: >-
-          max by (job, job_name) (holdup_health{state="slower"}) == 1
-          and max by (job, job_name) (holdup_harmed_seconds) == 0
+          (max by (job, job_name) (holdup_health{state="slower"}) == 1
+          and max by (job, job_name) (holdup_harmed_seconds) == 0)
+          * on (job, job_name) group_right () holdup:job_labels
         for: 5m
         labels:
           severity: warning
@@ -47,8 +70,32 @@ groups:
           summary: "{{ $labels.job_name }} keeps up with its input, but a stage is slower than it used to be"
           description: "holdup why names the stage. If that is as intended, run holdup accept."
 
+      - alert: HoldupObjectiveNotMeasured
+        expr: >-
+          group by (job, job_name) (holdup_objective_limit unless holdup_objective_met)
+          * on (job, job_name) group_right () holdup:job_labels
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "An objective of {{ $labels.job_name }} has never been measured"
+          description: "It pages on the harm that holdup measures meanwhile. holdup why says what the job must record."
+
+      # They are no harm while all the job's objectives are met, but a restart would lose its work.
+      - alert: HoldupCheckpointsFailing
+        expr: >-
+          (max by (job, job_name) (holdup_failed_checkpoints) >= 2
+          and max by (job, job_name) (holdup_harmed_seconds) == 0)
+          * on (job, job_name) group_right () holdup:job_labels
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The last {{ $value }} checkpoints of {{ $labels.job_name }} have failed"
+          description: "It meets its objectives, but a restart would lose its work. Run holdup why."
+
       - alert: HoldupJobVanished
-        expr: max by (job, job_name) (holdup_vanished) == 1
+        expr: (max by (job, job_name) (holdup_vanished) == 1) * on (job, job_name) group_right () holdup:job_labels
         for: 1m
         labels:
           severity: warning
@@ -57,7 +104,7 @@ groups:
           description: "It may have been stopped on purpose. holdup why says more. Start it with holdup run to tell a stop from a crash."
 
       - alert: HoldupMissingWorkers
-        expr: max by (job, job_name) (holdup_missing_workers) > 0
+        expr: (max by (job, job_name) (holdup_missing_workers) > 0) * on (job, job_name) group_right () holdup:job_labels
         for: 2m
         labels:
           severity: warning

@@ -283,3 +283,82 @@ tests:
             exp_annotations:
               summary: 20 jobs are held up at once
               description: Look for what they share. The label host of holdup_incident_seconds shows their culprits' machines.
+
+  - name: a breach pages at its stated time, once, with the job's labels and the culprit, through an outage of holdup
+    interval: 15s
+    input_series:
+      - {series: 'holdup_harmed_seconds{instance="a",pod="p",job_name="fraud"}', values: 5 20 35 stale}
+      - {series: 'holdup_harmed_seconds{instance="b",job_name="fraud"}', values: 5 20 35 50 stale _ 95 0 stale}
+      - {series: 'holdup_paging_seconds{instance="a",pod="p",job_name="fraud",kind="skew",host="h1"}', values: _ 20 35 stale}
+      - {series: 'holdup_paging_seconds{instance="b",job_name="fraud",kind="skew",host="h1"}', values: _ 20 35 50 stale _ 95 stale}
+      - {series: 'holdup_job_labels{instance="a",pod="p",job_name="fraud",tier="1",owner="{{ pay }} \"x\""}', values: 1 1 1 stale}
+      - {series: 'holdup_job_labels{instance="b",job_name="fraud",tier="1",owner="{{ pay }} \"x\""}', values: 1 1 1 1 stale _ 1 1 stale}
+      - {series: 'holdup_objectives_for_seconds{instance="b",job_name="fraud"}', values: 10x3 stale _ 10 10 stale}
+      - {series: 'holdup_objective_met{instance="b",job_name="fraud",objective="latency"}', values: 0x3 stale}
+      - {series: 'holdup_objective_met{instance="b",job_name="fraud",objective="backlog"}', values: 0x3 stale}
+      - {series: 'holdup_objective_met{instance="b",job_name="fraud",objective="progress"}', values: 1x3 stale}
+    alert_rule_test:
+      - {eval_time: 0s, alertname: HoldupPersistentCulprit}
+      - eval_time: 15s
+        alertname: HoldupPersistentCulprit
+        exp_alerts:
+          - exp_labels: {severity: critical, job_name: fraud, kind: skew, host: h1, tier: 1, owner: '{{ pay }} "x"'}
+            exp_annotations:
+              summary: fraud is held up
+              description: >-
+                It has been harmed for 20s, and does not meet its objective for backlog or latency.
+                Run holdup why, with its name as --job.
+      - {eval_time: 105s, alertname: HoldupPersistentCulprit}
+      - {eval_time: 135s, alertname: HoldupPersistentCulprit}  # no peer answers
+    promql_expr_test:
+      - expr: count_over_time(ALERTS{alertname="HoldupPersistentCulprit"}[5m])
+        eval_time: 3m
+        exp_samples:
+          - labels: >-
+              {alertname="HoldupPersistentCulprit",alertstate="firing",severity="critical",job_name="fraud",
+              kind="skew",host="h1",tier="1",owner="{{ pay }} \"x\""}
+            value: 6
+
+  - name: a stated time of over a minute replaces the minute, in an outage of holdup too
+    interval: 1m
+    input_series:
+      - {series: 'holdup_harmed_seconds{instance="a",job_name="fraud"}', values: 0 60 120 180 stale}
+      - {series: 'holdup_objectives_for_seconds{instance="a",job_name="fraud"}', values: 600x3 stale}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertname="HoldupPersistentCulprit"}[10m])', eval_time: 9m, exp_samples: []}
+
+  - name: peers that disagree about the culprit give one page, and other labels of theirs do not repeat it
+    interval: 1m
+    input_series:
+      - {series: 'holdup_harmed_seconds{instance="a",zone="a",job_name="fraud"}', values: 70}
+      - {series: 'holdup_harmed_seconds{instance="b",zone="b",job_name="fraud"}', values: 60}
+      - {series: 'holdup_paging_seconds{instance="a",zone="a",job_name="fraud",kind="skew"}', values: 70}
+      - {series: 'holdup_paging_seconds{instance="b",zone="b",job_name="fraud",kind="unknown"}', values: 60}
+    promql_expr_test:
+      - expr: count by (kind, zone) (ALERTS{alertname="HoldupPersistentCulprit"})
+        eval_time: 0m
+        exp_samples: [{labels: '{kind="skew"}', value: 1}]
+
+  - name: a job's warnings have its labels
+    interval: 1m
+    input_series:
+      - {series: 'holdup_job_labels{instance="a",job_name="fraud",tier="1"}', values: 1x11}
+      - {series: 'holdup_harmed_seconds{instance="a",job_name="fraud"}', values: 0x11}
+      - {series: 'holdup_health{instance="a",job_name="fraud",state="slower"}', values: 1x11}
+      - {series: 'holdup_vanished{instance="a",job_name="fraud"}', values: 1x11}
+      - {series: 'holdup_missing_workers{instance="a",job_name="fraud"}', values: 1x11}
+      - {series: 'holdup_failed_checkpoints{instance="a",job_name="fraud"}', values: 2x11}
+      - {series: 'holdup_objective_limit{instance="a",job_name="fraud",objective="backlog"}', values: 9x11}
+      - {series: 'holdup_harmed_seconds{instance="a",job_name="well"}', values: 0x11}
+      - {series: 'holdup_failed_checkpoints{instance="a",job_name="well"}', values: 1x11}
+      - {series: 'holdup_objective_limit{instance="a",job_name="well",objective="backlog"}', values: 9x11}
+      - {series: 'holdup_objective_met{instance="a",job_name="well",objective="backlog"}', values: 1x11}
+    promql_expr_test:
+      - expr: count by (alertname, job_name, tier) (ALERTS{alertstate="firing",severity="warning"})
+        eval_time: 11m
+        exp_samples:
+          - {labels: '{alertname="HoldupSlowerButKeepingUp",job_name="fraud",tier="1"}', value: 1}
+          - {labels: '{alertname="HoldupJobVanished",job_name="fraud",tier="1"}', value: 1}
+          - {labels: '{alertname="HoldupMissingWorkers",job_name="fraud",tier="1"}', value: 1}
+          - {labels: '{alertname="HoldupCheckpointsFailing",job_name="fraud",tier="1"}', value: 1}
+          - {labels: '{alertname="HoldupObjectiveNotMeasured",job_name="fraud",tier="1"}', value: 1}

@@ -47,6 +47,11 @@ typedef struct holdup_options {
   /* Set it if `job` is only a default, which unrelated programs may share, to what tells this program from those, such
    * as its path. A launch then displaces no other, but is recorded as JOB~2, JOB~3 and so on. A relaunch keeps that. */
   const char* program;
+  /* What counts as harm, such as "latency=2s,for=30s", and labels for the job's alerts, such as
+   * "tier=1,owner=payments". By default $HOLDUP_OBJECTIVES and $HOLDUP_LABELS. A bad value fails nothing; `holdup why`
+   * names it. */
+  const char* objectives;
+  const char* labels;
 } holdup_options;
 
 /* Counts of run, wait, send, recv and output events. The first is always the sum of the others. */

@@ -40,6 +40,8 @@ class Backend {
   virtual std::string administer(peer::Order order, const std::string& peer) = 0;
   virtual std::string accept_pace(const std::string& job) = 0;
   virtual std::string dismiss_workers(const std::string& job, const std::set<WorkerId>& workers) = 0;
+  // As in cluster/objectives.hpp.
+  virtual ObjectiveTexts update_objectives(const std::string& job, const std::optional<std::string>& ordered) = 0;
 
   Holes holes;
 };

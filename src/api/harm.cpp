@@ -2,52 +2,86 @@
 
 #include <algorithm>
 
+#include "analysis/objectives/terms.hpp"
+
 namespace holdup::api {
 namespace {
 
 constexpr WindowId kMostGoodPerHarmed = 4;
+
+// One that is not harmed may still be unable to tell.
+bool ends_harm(const Summary& report) {
+  return (report.kind != "unknown" && !report.health.may_be_routine) || report.health.state == "fine" ||
+         report.is_terminated || report.has_vanished || report.against.meets_all() || report.against.has_ended;
+}
 
 }  // namespace
 
 bool HarmClock::add(const Summary& report) {
   const bool is_harmed = report.is_harmed();
   if (report.window <= window_) return is_harmed;
+  const Standing& against = report.against;
   const bool is_restarting = report.kind == "restarting";
   // Between two generations the job was not running. Within one, it is the analyzer that was away.
-  if (const WindowId gap = report.window - window_ - 1; gap > 0 && report.generation != generation_) {
-    const bool is_harm = (was_down_ || is_restarting) && gap <= kDownWindows;
-    is_harm ? add_harmed(gap) : add_good(gap);
+  const WindowId gap = report.generation != generation_ ? report.window - window_ - 1 : 0;
+  const bool is_gap_harm = (was_down_ || is_restarting) && gap <= kDownWindows;
+  const bool is_named = all_.harmed > 0 && is_due(troubles_.harmed + (is_gap_harm ? gap : 0));
+  for (Spell* spell : {&all_, &troubles_}) {
+    if (gap > 0) is_gap_harm ? spell->add_harmed(gap) : spell->add_good(gap, recovery_);
   }
+  const bool stays_named = is_named && all_.harmed > 0;
   window_ = report.window;
   generation_ = report.generation;
-  was_down_ = (report.is_silent && !report.has_vanished) || report.has_failed();
+  was_down_ = report.is_down();
   was_restarting_ = is_restarting;
+  was_well_ = against.meets_all() && !is_harmed;
+  breach_is_due_ = against.is_due();
+  recovery_ = against.has_objectives() ? analysis::kBreachEndsAfter : kRecoveryWindows;
+  page_after_ =
+      against.has_objectives() ? std::clamp<WindowId>(against.for_windows, 1, kPageAfterWindows) : kPageAfterWindows;
 
-  if (is_harmed) {
-    add_harmed(1);
-  } else if ((report.kind != "unknown" && !report.health.may_be_routine) || report.health.state == "fine" ||
-             report.is_terminated || report.has_vanished) {
-    add_good(1);
+  const auto count = [&](Spell& spell, bool is_bad) {
+    if (is_bad) return spell.add_harmed(1);
+    if (is_harmed || ends_harm(report)) spell.add_good(1, recovery_);
+  };
+  count(all_, is_harmed);
+  count(troubles_, report.is_in_trouble());
+
+  if (all_.harmed == 0) {
+    kind_ = host_ = "";
+  } else if (!stays_named && is_finding(report.kind) && !report.is_lead) {
+    kind_ = report.kind;
+    host_ = report.host();
   }
   return is_harmed;
 }
 
 WindowId HarmClock::seconds(Nanos now, bool is_running) const {
-  if (is_running) return harmed_;
+  return was_well_ ? 0 : seconds_of(all_, now, is_running);
+}
+
+std::optional<HarmClock::Page> HarmClock::page(Nanos now, bool is_running) const {
+  const WindowId harmed_for = seconds_of(all_, now, is_running);
+  if (harmed_for == 0 || !is_due(seconds_of(troubles_, now, is_running))) return std::nullopt;
+  return Page{harmed_for, kind_.empty() ? "unknown" : kind_, host_};
+}
+
+WindowId HarmClock::seconds_of(const Spell& spell, Nanos now, bool is_running) const {
+  if (is_running) return spell.harmed;
   const WindowId gone_for = std::max<WindowId>(window_at(now) - window_ - 1, 0);
-  if (gone_for > (was_down_ || was_restarting_ ? kDownWindows : kRecoveryWindows - good_in_a_row_)) return 0;
-  return harmed_ + (was_down_ ? gone_for : 0);
+  if (gone_for > (was_down_ || was_restarting_ ? kDownWindows : recovery_ - spell.good_in_a_row)) return 0;
+  return spell.harmed + (was_down_ ? gone_for : 0);
 }
 
-void HarmClock::add_harmed(WindowId windows) {
-  harmed_ += windows;
-  good_in_a_row_ = 0;
+void HarmClock::Spell::add_harmed(WindowId windows) {
+  harmed += windows;
+  good_in_a_row = 0;
 }
 
-void HarmClock::add_good(WindowId windows) {
-  good_ += windows;
-  good_in_a_row_ += windows;
-  if (good_in_a_row_ >= kRecoveryWindows || good_ > kMostGoodPerHarmed * harmed_) harmed_ = good_ = good_in_a_row_ = 0;
+void HarmClock::Spell::add_good(WindowId windows, WindowId recovery) {
+  good += windows;
+  good_in_a_row += windows;
+  if (good_in_a_row >= recovery || good > kMostGoodPerHarmed * harmed) *this = {};
 }
 
 }  // namespace holdup::api

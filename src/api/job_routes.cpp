@@ -41,6 +41,8 @@ void add_answer(Json& job, const IncidentLog& history) {
               {"ended", latest.is_terminated}});
   if (history.last_heard() != 0) job["last_heard"] = history.last_heard();
   if (!latest.health.state.empty()) job["health"] = latest.health.state;
+  if (latest.against.has_objectives()) job["breached"] = latest.against.is_breached();
+  if (!latest.against.labels.empty()) job["labels"] = latest.against.labels;
   if (!is_finding(latest.kind)) return;
   job.update({{"culprit", latest.culprit}, {"standing", !latest.has_fault()}, {"confirmed", !latest.is_lead}});
 }

@@ -19,6 +19,8 @@ namespace {
 constexpr auto kScrapePatience = std::chrono::milliseconds(20);
 constexpr auto kWholeScrapePatience = std::chrono::seconds(2);
 
+constexpr std::size_t kMostSeriesOfAJob = 72;
+
 using Labels = std::vector<std::pair<std::string_view, std::string>>;
 
 std::string escaped(std::string_view text) {
@@ -40,6 +42,7 @@ class Exposition {
     const std::string name = counter.name.ends_with("_total") ? counter.name : counter.name + "_total";
     add(name, "counter", counter.help, static_cast<double>(counter.value), {});
   }
+  std::size_t size() const { return size_; }
   std::string text() const {
     std::string text;
     for (const auto& [name, family] : families_) text += family;
@@ -54,9 +57,11 @@ class Exposition {
     for (const auto& [label, text] : labels) pairs.push_back(fmt::format("{}=\"{}\"", label, escaped(text)));
     const std::string braces = pairs.empty() ? "" : fmt::format("{{{}}}", fmt::join(pairs, ","));
     family += fmt::format("holdup_{}{} {}\n", name, braces, value);
+    ++size_;
   }
 
   std::map<std::string, std::string> families_;
+  std::size_t size_ = 0;
 };
 
 double seconds(Nanos duration) { return static_cast<double>(duration) / kSecond; }
@@ -101,8 +106,10 @@ void add_answer(Exposition& out, const std::string& job, const Summary& latest) 
   }
 }
 
-void add_operators(Exposition& out, const std::string& job, const Summary& latest) {
+// As many as fit before `out` has `full` series.
+void add_operators(Exposition& out, const std::string& job, const Summary& latest, std::size_t full) {
   for (const OperatorFigures& each : latest.operators) {
+    if (out.size() + (each.ns_per_record < 0 ? 2 : 4) > full) return;
     const Labels labels{{"job_name", job}, {"op", each.op}};
     out.gauge("operator_path_share_ratio", "The operator's share of the critical path.", each.share, labels);
     out.gauge("operator_busy_ratio", "The mean part of their time that its workers spent in it.", each.busy, labels);
@@ -127,6 +134,50 @@ void add_health(Exposition& out, const std::string& job, const Health& health) {
   if_known("since_output_seconds", "Time since the job's last output.", health.since_output_ms / 1e3);
 }
 
+void add_measures(Exposition& out, const std::string& job, const Summary& latest) {
+  const auto if_measured = [&](const char* name, const char* help, const char* measure) {
+    if (const auto found = latest.against.measures.find(measure); found != latest.against.measures.end())
+      out.gauge(name, help, found->second, {{"job_name", job}});
+  };
+  if_measured("latency_seconds", "The time from the job's input to its results.", "latency");
+  if_measured("backlog_records", "The input that the job has left unread.", "backlog");
+  if_measured("records_per_second", "The job's throughput, over whole steps.", "throughput");
+  if (latest.against.has_objectives())
+    if_measured("since_progress_seconds", "For how long a job with objectives has made no progress.", "progress");
+  if_measured("checkpoint_upload_seconds", "The age of the job's oldest part of a checkpoint that is not yet stored.",
+              "checkpoint_upload");
+  out.gauge("failed_checkpoints", "How many of the job's checkpoints have failed in a row.",
+            latest.health.failed_checkpoints, {{"job_name", job}});
+  for (const ObjectiveState& each : latest.against.objectives) {
+    const Labels labels{{"job_name", job}, {"objective", each.name}};
+    out.gauge("objective_limit", "The objective's limit, in the unit of its measure.", each.limit, labels);
+    if (!each.is_measured && !each.is_breached) continue;
+    out.gauge("objective_met", "1 if the objective is met, and 0 if it is breached or can no longer be measured.",
+              each.is_met(), labels);
+  }
+}
+
+// These outlast the job's reports.
+void add_harm(Exposition& out, const std::string& job, const IncidentLog& history, Nanos now, bool is_running) {
+  const Summary& latest = history.latest();
+  Labels labels{{"job_name", job}};
+  out.gauge("harmed_seconds", "For how long the job has been harmed in its present spell of trouble, or 0.",
+            history.harm().seconds(now, is_running), labels);
+  out.gauge("vanished", "1 if the job has gone silent, and nothing says that it failed or should be running.",
+            latest.has_vanished, labels);
+  out.gauge("silent", "1 if every worker has gone silent without ending.", latest.is_silent, labels);
+  if (latest.against.has_objectives()) {
+    out.gauge("objectives_for_seconds", "How long a breach of the job's objectives must last to page.",
+              latest.against.for_windows, labels);
+  }
+  if (const auto page = history.harm().page(now, is_running)) {
+    out.gauge("paging_seconds", "For how long the job has been harmed, once that should page.", page->seconds,
+              {{"job_name", job}, {"kind", page->kind}, {"host", page->host}});
+  }
+  labels.insert(labels.end(), latest.against.labels.begin(), latest.against.labels.end());
+  if (labels.size() > 1) out.gauge("job_labels", "1, with the labels that the job has given itself.", 1, labels);
+}
+
 // Of the open incidents, the longest that is standing and the longest that is not.
 void add_incidents(Exposition& out, const std::string& job, const IncidentLog& history, const std::string& page) {
   const WindowId latest = history.latest().window;
@@ -134,11 +185,10 @@ void add_incidents(Exposition& out, const std::string& job, const IncidentLog& h
       history.incidents({latest - Incident::kMaxGapWindows + 1, latest}, 2 * Incident::kMaxGapWindows);
   std::ranges::stable_sort(open, std::greater(), &Incident::findings);
   const auto labels = [&](const Incident& incident) {
-    const Json verdict = Json::parse(incident.last.verdict);
     return Labels{{"job_name", job},
                   {"kind", incident.last.kind},
                   {"culprit", incident.last.culprit},
-                  {"host", verdict.contains("machine_unsure") ? "" : verdict.value("host", "")}};
+                  {"host", incident.last.host()}};
   };
   if (const auto standing = std::ranges::find(open, true, &Incident::standing); standing != open.end()) {
     out.gauge("standing_finding", "1 for what has limited the job since it began.", 1, labels(*standing));
@@ -174,6 +224,7 @@ void add_job(Exposition& out, const Call& call, const store::ReportStore::Range&
   // The harm must be seen to end, so it is given for a while after the job has gone.
   if (!is_running && window_at(status.time) - range.last > HarmClock::kDownWindows + HarmClock::kRecoveryWindows)
     return;
+  const std::size_t full = out.size() + kMostSeriesOfAJob - 1;  // the age of its report is one
   const auto patience = std::chrono::steady_clock::now() < patient_until ? kScrapePatience : kScrapePatience * 0;
   call.services.index.read(range.job, std::max(range.first, range.last - 1), patience, [&](const IncidentLog& history) {
     // A peer that is cut off would hold the alert for ever.
@@ -181,19 +232,16 @@ void add_job(Exposition& out, const Call& call, const store::ReportStore::Range&
       // The harm of the last run ages until a new one begins, as that one's first report will count it.
       const bool goes_on = is_running && state->generation == history.latest().generation;
       const Nanos idle_until = is_running ? window_start(state->reported_through() + 1) : status.time;
-      out.gauge("harmed_seconds", "For how long the job has been harmed in its present spell of trouble, or 0.",
-                history.harm().seconds(idle_until, goes_on), {{"job_name", range.job}});
-      out.gauge("vanished", "1 if the job has gone silent, and nothing says that it failed or should be running.",
-                history.latest().has_vanished, {{"job_name", range.job}});
-      out.gauge("silent", "1 if every worker has gone silent without ending.", history.latest().is_silent,
-                {{"job_name", range.job}});
+      add_harm(out, range.job, history, idle_until, goes_on);
     }
     // An old answer is left out, so that it cannot pass for a current one.
     if (!is_fresh(range.last, status.time)) return;
     add_answer(out, range.job, history.latest());
-    if (!status.keeping->is_fleet() || history.latest().has_fault()) add_operators(out, range.job, history.latest());
     add_health(out, range.job, history.latest().health);
     add_incidents(out, range.job, history, peer_url(status.self, call.services.credentials.has_value()));
+    add_measures(out, range.job, history.latest());
+    if (!status.keeping->is_fleet() || history.latest().has_fault())
+      add_operators(out, range.job, history.latest(), full);
   });
 }
 

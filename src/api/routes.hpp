@@ -104,6 +104,9 @@ Response get_pins(const Call& call);
 Response get_own_pins(const Call& call);
 Response get_status(const Call& call);
 Response get_metrics(const Call& call);
+Response get_objectives(const Call& call);
 Response post_order(const Call& call);
+// The order that sets a job's objectives, as text. An empty one goes back to the job's own.
+Response order_objectives(const Call& call, const std::string& job, const std::string& text);
 
 }  // namespace holdup::api

@@ -35,6 +35,7 @@ const std::map<std::string, Route, std::less<>> kRoutes{
     {"/api/v1/jobs/*/bundle", {get_bundle, false, Role::reader, true}},
     {"/api/v1/jobs/*/refused", {get_refused}},
     {"/api/v1/jobs/*/pins", {get_pins, false}},
+    {"/api/v1/jobs/*/objectives", {get_objectives, false}},
     {"/api/v1/pins", {get_own_pins, false}},
     {"/api/v1/status", {get_status, false}},
     {"/api/v1/orders", {post_order, false, Role::administrator}},

@@ -124,6 +124,8 @@ Response post_order(const Call& call) {
   const auto text = [&](const char* name) {
     return body.contains(name) && body[name].is_string() ? body[name].get<std::string>() : "";
   };
+  if (is_json && text("order") == "objectives" && body.contains("objectives") && body["objectives"].is_string())
+    return order_objectives(call, text("job"), text("objectives"));
   const bool accepts = text("order") == "accept" && !text("job").empty();
   const auto is_worker = [](const Json& each) { return each.is_number_unsigned() && each < kWorkerNumbers; };
   const bool dismisses = text("order") == "dismiss" && !text("job").empty() && body.contains("workers") &&
@@ -131,6 +133,7 @@ Response post_order(const Call& call) {
   if (!is_json || (!accepts && !dismisses && (!kOrders.contains(text("order")) || text("peer").empty()))) {
     throw Refusal(Code::bad_request, R"(send {"order": "drain", "remove" or "give-up", "peer": "HOST:PORT"}, )"
                                      R"({"order": "accept", "job": "NAME"}, )"
+                                     R"({"order": "objectives", "job": "NAME", "objectives": "latency=2s"}, )"
                                      R"(or {"order": "dismiss", "job": "NAME", "workers": [7]}, as application/json)");
   }
   try {

@@ -26,7 +26,8 @@ Health health_of(simdjson::dom::element report) {
           number("since_output_ms"),
           has("keeps_up"),
           has("may_be_routine"),
-          number("failed_checkpoints") >= analysis::kHarmfulFailures};
+          number("failed_checkpoints") >= analysis::kHarmfulFailures,
+          std::max(number("failed_checkpoints"), 0.0F)};
 }
 
 // If no worker runs, and some are silent: whether all of those were told to stop. A worker that the job
@@ -95,6 +96,21 @@ std::string culprit(const Json& verdict) {
   return verdict.contains("op") ? "operator " + field("op") : "the job";
 }
 
+bool Summary::is_in_trouble() const {
+  if (!against.has_objectives()) return loses_time();
+  if (is_down()) return true;
+  const auto is_covered = [](const ObjectiveState& each) { return each.is_measured || each.is_breached; };
+  const bool has_crashed = kind == "restarting" || kind == "silent_worker";
+  const bool has_stopped = health.state == "stopped" && !against.meets("progress");
+  return (has_crashed || has_stopped || against.lacks_some || !std::ranges::all_of(against.objectives, is_covered)) &&
+         loses_time();
+}
+
+std::string Summary::host() const {
+  const Json finding = Json::parse(verdict, nullptr, false);
+  return finding.is_object() && !finding.contains("machine_unsure") ? finding.value("host", "") : "";
+}
+
 Summary summarize(const std::string& report) {
   thread_local simdjson::dom::parser parser;
   const simdjson::dom::element root = parser.parse(report);
@@ -114,6 +130,7 @@ Summary summarize(const std::string& report) {
   if (root["job_version"].is_string()) summary.job_version = root["job_version"].get_string().value();
   if (const auto change = root["last_change"]; change.is_object() && change["windows_ago"].get_int64().value() == 0)
     summary.change = change["kind"].get_string().value();
+  summary.against = standing_in(root);
   summary.tells_of_missed = root["missed"].is_array();
   const std::optional<bool> terminated = terminated_if_down(root);
   summary.is_silent = summary.events == 0 && terminated == false;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "api/http.hpp"
+#include "api/standing.hpp"
 #include "base/pack.hpp"
 #include "base/units.hpp"
 
@@ -35,9 +36,11 @@ struct Health {
   bool keeps_up = false;                                      // it is slower, but does all that it is given
   bool may_be_routine = false;                                // its stop may be a first checkpoint
   bool loses_checkpoints = false;                             // they keep failing, whatever its pace
+  float failed_checkpoints = 0;
 
   bool is_bad() const { return state == "slower" || state == "stopped"; }
-  MSGPACK_DEFINE(state, throughput, latency, since_output_ms, keeps_up, may_be_routine, loses_checkpoints)
+  MSGPACK_DEFINE(state, throughput, latency, since_output_ms, keeps_up, may_be_routine, loses_checkpoints,
+                 failed_checkpoints)
 };
 
 struct OperatorFigures {
@@ -80,13 +83,14 @@ struct Summary {
   std::vector<OperatorFigures> operators;  // not saved, as only the latest report's are wanted
   std::string job_version;
   std::string change;  // the kind of one that took place in this window
+  Standing against;
 
   // Whether it has a finding that has not been so since the job began.
   bool has_fault() const { return (is_finding(kind) && !standing) || (!second.empty() && second[0].has_fault()); }
   // Whether the job has lost time in this window. A finding counts only where the report's health cannot say. A job
   // that keeps up though a whole stage has become dearer, as after a deploy, is not harmed. Nor is one that works off a
   // backlog.
-  bool is_harmed() const {
+  bool loses_time() const {
     if (is_terminated || has_vanished) return false;
     if (health.loses_checkpoints) return true;
     if (health.may_be_routine || (health.keeps_up && (kind == "slow_operator" || kind == "unknown"))) return false;
@@ -94,10 +98,18 @@ struct Summary {
   }
   // Whether the job is down after a failure.
   bool has_failed() const { return kind == "restarting" && health.state == "stopped"; }
+  // A job with objectives is expected to run, so it is down even if it has only vanished.
+  bool is_down() const { return (is_silent && (!has_vanished || against.has_objectives())) || has_failed(); }
+  // Whether it is harmed in any way but a breach of an objective. To be slower is no harm while all of those are
+  // measured, but a crash is. So is a stop, unless an objective says how long one may last.
+  bool is_in_trouble() const;
+  bool is_harmed() const { return against.is_breached() || is_in_trouble(); }
+  // The culprit's; empty if it has none, or the machine may not be at fault.
+  std::string host() const;
 
   MSGPACK_DEFINE(window, generation, workers, missing, events, complete, shares, kind, share, culprit, verdict, health,
                  is_silent, incident, standing, excess, lost_ms, second, restart_helps, tells_of_missed, is_lead,
-                 is_terminated, job_version, change, has_vanished)
+                 is_terminated, job_version, change, has_vanished, against)
 };
 
 // Throws if `report` is not one.

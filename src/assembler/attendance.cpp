@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "assembler/job_settings.hpp"
 #include "assembler/roll_call/roll_call.hpp"
 #include "assembler/table_bound.hpp"
 #include "base/assert.hpp"
@@ -137,6 +138,7 @@ Attendance take(const cluster::SourceTable& table, const FencedWindow& fenced) {
 Attendance take_attendance(const cluster::SourceTable& table, const FencedWindow& fenced) {
   HOLDUP_ASSERT(!table.runs.empty() && fenced.previous < fenced.window);
   Attendance attendance = roll_call::take(table, fenced);
+  follow_settings(fenced, attendance);
   roll_call::check_invariants(attendance.table);
   HOLDUP_ASSERT(attendance.reported || (fenced.segments.empty() && attendance.expired.empty()));
   return attendance;

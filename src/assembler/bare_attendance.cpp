@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 #include <set>
+#include "assembler/job_settings.hpp"
 
 #include "assembler/vouching.hpp"
 
@@ -179,7 +180,9 @@ class BareRollCall {
 }  // namespace
 
 Attendance take_bare_attendance(const cluster::SourceTable& table, const FencedWindow& fenced) {
-  return BareRollCall(table, fenced).take();
+  Attendance attendance = BareRollCall(table, fenced).take();
+  follow_settings(fenced, attendance);
+  return attendance;
 }
 
 }  // namespace holdup::assembler

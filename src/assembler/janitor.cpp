@@ -18,7 +18,7 @@ constexpr WindowId kKeepJobsWindows = 7 * 24 * 60 * 60;
 constexpr std::size_t kMaxFinishedJobs = 1024;
 // Of the ledger's memory. Their last reports are in etcd, and twice in each peer.
 constexpr std::size_t kFinishedJobsPart = 8;
-constexpr std::size_t kKeysOfAJob = 7;
+constexpr std::size_t kKeysOfAJob = 8;
 
 void erase(std::vector<ledger::Transaction>& transactions, std::string key) {
   if (transactions.empty() || transactions.back().writes.size() == kMaxDeletes) transactions.emplace_back();
@@ -111,6 +111,7 @@ Janitor::Transactions Janitor::expire_jobs() const {
                                                     cluster::keys::head(name),
                                                     cluster::keys::report(name, job.head),
                                                     cluster::keys::acceptance(name),
+                                                    cluster::keys::objectives(name),
                                                     cluster::keys::stream(job.record->stream)};
     for (const std::string& key : keys) transaction.writes.push_back({key, std::nullopt});
     expired = std::max(expired, job.head);

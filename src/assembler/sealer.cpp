@@ -204,6 +204,7 @@ ledger::Transaction Sealer::decide(const Fenced& fenced, const Attendance& atten
                                                cluster::shed_of(ledger, record.stream).slices);
     manifest.previous = known.record->sealed;
     manifest.spec.given_up = fenced.given_up;
+    manifest.spec.ordered_objectives = known.ordered_objectives;
     cluster::take_acceptance(known, manifest.spec, transaction);
     transaction.writes.push_back({cluster::keys::manifest(name_, window), pack(manifest)});
   }

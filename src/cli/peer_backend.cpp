@@ -167,6 +167,10 @@ std::string PeerBackend::dismiss_workers(const std::string& job, const std::set<
   return wire::run_blocking(loop_, scope_, [this, job, workers] { return node_.dismiss_workers(job, workers); });
 }
 
+ObjectiveTexts PeerBackend::update_objectives(const std::string& job, const std::optional<std::string>& ordered) {
+  return wire::run_blocking(loop_, scope_, [this, job, ordered] { return node_.update_objectives(job, ordered); });
+}
+
 std::string PeerBackend::accept_pace(const std::string& job) {
   return wire::run_blocking(loop_, scope_, [this, job] { return node_.accept_pace(job); });
 }

@@ -32,6 +32,7 @@ class PeerBackend : public api::Backend {
   bool retire_pins(const std::vector<std::string>& names) override;
   std::string administer(peer::Order order, const std::string& peer) override;
   std::string accept_pace(const std::string& job) override;
+  ObjectiveTexts update_objectives(const std::string& job, const std::optional<std::string>& ordered) override;
   std::string dismiss_workers(const std::string& job, const std::set<WorkerId>& workers) override;
 
  private:

@@ -10,6 +10,7 @@
 #include "api/words.hpp"
 #include "cli/phrases.hpp"
 #include "cli/render_clues.hpp"
+#include "cli/render_objectives.hpp"
 
 namespace holdup::cli {
 namespace {
@@ -84,9 +85,16 @@ struct Headline {
   std::string label, subject;
 };
 
+Answer answer_of_verdict(const Json& report) {
+  analysis::check_report_version(report.at("version"));
+  const std::string kind = report.at("verdict").at("kind");
+  if (api::is_finding(kind)) return Answer::finding;
+  return kind == "none" && report.at("complete") ? Answer::all_clear : Answer::cannot_tell;
+}
+
 Headline headline(const Json& report) {
   const Json& verdict = report.at("verdict");
-  const Answer answer = answer_of(report);
+  const Answer answer = answer_of_verdict(report);
   if (answer == Answer::cannot_tell) {
     const bool is_empty = report.at("events") == 0 && report.at("missing").size() == workers_in(report);
     return {Style::warning, "cannot tell",
@@ -101,6 +109,10 @@ Headline headline(const Json& report) {
     return {verdict.value("standing", false) && !health.is_bad() ? Style::warning : Style::alarm,
             spaced(verdict.at("kind")),
             culprit_and_place(verdict) + (others > 0 ? fmt::format(", and {} more", others) : "")};
+  }
+  if (const Answer unmet = answer_by_objectives(report); unmet != Answer::all_clear) {
+    return unmet == Answer::finding ? Headline{Style::alarm, "no culprit", "but an objective is breached"}
+                                    : Headline{Style::warning, "cannot tell", "an objective is not measured"};
   }
   return {Style::good, "no culprit",
           verdict.value("saturated", false) ? "the job is at its limit" : "the job keeps up with what it reads"};
@@ -206,10 +218,8 @@ std::string gain_of(const Json& verdict) {
 }  // namespace
 
 Answer answer_of(const Json& report) {
-  analysis::check_report_version(report.at("version"));
-  const std::string kind = report.at("verdict").at("kind");
-  if (api::is_finding(kind)) return Answer::finding;
-  return kind == "none" && report.at("complete") ? Answer::all_clear : Answer::cannot_tell;
+  const Answer by_verdict = answer_of_verdict(report), by_objectives = answer_by_objectives(report);
+  return by_verdict == Answer::finding || by_objectives == Answer::all_clear ? by_verdict : by_objectives;
 }
 
 std::string render_line(const Terminal& terminal, const Json& report) {
@@ -222,7 +232,8 @@ std::string render_line(const Terminal& terminal, const Json& report) {
                       (api::is_finding(text(verdict, "kind")) ? "; the job is " + text(report["health"], "state") : ""))
           : optional(", ", share > 0 ? format_percent(share) : "", " of the path");
   return fmt::format("{}  {}  {}{}{}\n", terminal.paint(Style::dim, api::utc(report.at("window"))),
-                     terminal.paint(style, fmt::format("{:<15}", label)), printable(subject), cost,
+                     terminal.paint(style, fmt::format("{:<15}", label)), printable(subject),
+                     cost + objectives_in_brief(terminal, report),
                      lacks_nothing(report) ? "" : "  " + terminal.paint(Style::warning, completeness(report)));
 }
 
@@ -230,7 +241,7 @@ std::string render_verdict(const Terminal& terminal, const Json& report, const s
   const Json& verdict = report.at("verdict");
   auto [style, label, subject] = headline(report);
   std::string lasted;
-  if (answer_of(report) == Answer::finding) {
+  if (answer_of_verdict(report) == Answer::finding) {
     const std::string restart = restart_advice(verdict);
     subject += restart == kTooEarly ? "; too early to tell whether a restart helps" : optional("; a restart ", restart);
     lasted = how_long(verdict, is_present);
@@ -249,7 +260,8 @@ std::string render_verdict(const Terminal& terminal, const Json& report, const s
       optional("Gain:   ", printable(gain_of(verdict)), "\n") +
       optional("Cause:  ", printable(cause_of(verdict)), "\n") +
       optional("Where:  ", printable(text(verdict, verdict.contains("line") ? "line" : "frame")), "\n");
-  result += optional("\n", facts) + '\n' + terminal.paragraph(Style::plain, text(verdict, "text"));
+  result += optional("\n", facts) + render_objectives(terminal, report) + '\n' +
+            terminal.paragraph(Style::plain, text(verdict, "text"));
   if (report.at("complete") || verdict.at("kind") != "none")
     result += terminal.paragraph(Style::bold, text(verdict, "advice"));
   if (verdict.contains("second")) {

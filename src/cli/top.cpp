@@ -117,6 +117,7 @@ std::string trouble_of(const Json& job, Nanos now) {
   if (!is_running(job) || job.value("starting", false) || job.at("last").is_null()) return "";
   if (!is_current(job)) return "overdue";
   if (const std::string kind = job.value("kind", "none"); api::is_finding(kind)) return spaced(kind);
+  if (job.value("breached", false)) return "breached";
   return job.value("complete", true) ? "" : "partial";
 }
 

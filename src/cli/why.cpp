@@ -162,9 +162,10 @@ as early, and may change.
 
 Exit codes:
   0  no culprit, and no events are missing
-  1  a finding
+  1  a finding, or a breached objective
   2  an error
-  3  cannot tell: events are missing, the next report is overdue, or reports of the range are lacking
+  3  cannot tell: events are missing, the next report is overdue, reports of the range are lacking, or an
+     objective is not measured
 
 Examples:
   holdup why

@@ -84,6 +84,8 @@ void apply_write(LedgerState& state, Mirror::Change& change, const ledger::Write
     put(job(name).reports, WindowId{std::stoll(window)}, write);
   } else if (kind == "acceptance") {
     job(rest).accepted_in = write.value ? unpack<WindowId>(*write.value) : 0;
+  } else if (kind == "objectives") {
+    job(rest).ordered_objectives = write.value ? unpack<std::string>(*write.value) : "";
   }
 }
 

@@ -41,6 +41,7 @@ struct Job {
   std::map<WindowId, Ref<Manifest>> manifests;
   std::map<WindowId, Ref<Receipt>> reports;
   WindowId accepted_in = 0;  // or 0 if no acceptance waits
+  std::string ordered_objectives;
 
   WindowId first_unpublished() const { return std::max(head + 1, record->first); }
   // The first window whose segments and span a report to come may need; nothing if no report is to come.

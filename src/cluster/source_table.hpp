@@ -115,14 +115,25 @@ struct Run {
   MSGPACK_DEFINE(launch, began, sources, lives, broken_at, vouches, coordinated, untracked, unused, should_run)
 };
 
+// One of a job's settings, and the process that gave it.
+struct Setting {
+  Nanos began = 0;
+  SourceId source = 0;
+  std::string text;
+
+  auto operator<=>(const Setting&) const = default;
+  MSGPACK_DEFINE(began, source, text)
+};
+
 struct SourceTable {
   std::uint32_t generation = 0;
   std::vector<Run> runs;
-  std::map<SourceId, WindowId> departed;  // with the last window under which a hello of theirs may be filed
-  std::uint32_t empty_windows = 0;        // in a row, up to a bound, with no segment though one could have come
-  bool reopened = false;                  // the job was closed, and no generation has begun since
-  std::vector<Run> absent;                // each has only a launch, and at least one source
-  std::set<WorkerId> ordered_out;         // by an operator, since the last window
+  std::map<SourceId, WindowId> departed;    // with the last window under which a hello of theirs may be filed
+  std::uint32_t empty_windows = 0;          // in a row, up to a bound, with no segment though one could have come
+  bool reopened = false;                    // the job was closed, and no generation has begun since
+  std::vector<Run> absent;                  // each has only a launch, and at least one source
+  std::set<WorkerId> ordered_out;           // by an operator, since the last window
+  std::map<std::string, Setting> settings;  // assembler/job_settings.hpp has the rule
 
   const Run& current() const { return runs.front(); }
   // Whether any source of the launch is absent, and still on the roster.
@@ -145,7 +156,7 @@ struct SourceTable {
            (current().launch.is_elastic() ? !current().coordinated : current().running() < current().launch.workers);
   }
   bool operator==(const SourceTable&) const = default;
-  MSGPACK_DEFINE(generation, runs, departed, empty_windows, reopened, absent, ordered_out)
+  MSGPACK_DEFINE(generation, runs, departed, empty_windows, reopened, absent, ordered_out, settings)
 };
 
 }  // namespace holdup::cluster

@@ -58,6 +58,7 @@ Draft Drafter::draft(const std::string& name, const cluster::Job& job, WindowId 
 
   Draft result{assembler::make_manifest(name, record.stream, slices, attendance, before), attendance.reported};
   analysis::WindowSpec& spec = result.manifest.spec;
+  spec.ordered_objectives = job.ordered_objectives;
   std::ranges::set_difference(spec.silent, listed, std::back_inserter(spec.late));
   result.late_sources = sources_of(attendance.table.current(), spec.late);
   return result;

@@ -10,6 +10,7 @@
 #include "assembler/second_launches.hpp"
 #include "cluster/acceptance.hpp"
 #include "cluster/dismissal.hpp"
+#include "cluster/objectives.hpp"
 #include "early/keeper.hpp"
 #include "holder/intake.hpp"
 #include "holder/scout.hpp"
@@ -315,6 +316,10 @@ wire::Task<std::string> Node::administer(Order order, wire::Address peer) {
 
 wire::Task<std::string> Node::dismiss_workers(std::string job, std::set<WorkerId> workers) {
   return cluster::dismiss_workers(impl_->context, std::move(job), std::move(workers));
+}
+
+wire::Task<ObjectiveTexts> Node::update_objectives(std::string job, std::optional<std::string> ordered) {
+  return cluster::update_objectives(impl_->context, std::move(job), std::move(ordered));
 }
 
 wire::Task<std::string> Node::accept_pace(std::string job) {

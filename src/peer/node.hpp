@@ -4,6 +4,7 @@
 
 #include "assembler/split_rule.hpp"
 #include "base/memory_budget.hpp"
+#include "base/settings.hpp"
 #include "cluster/manifest.hpp"
 #include "ledger/ledger.hpp"
 #include "peer/status.hpp"
@@ -62,6 +63,7 @@ class Node {
   void check(Order order, const wire::Address& peer) const;
   wire::Task<std::string> administer(Order order, wire::Address peer);
   wire::Task<std::string> accept_pace(std::string job);
+  wire::Task<ObjectiveTexts> update_objectives(std::string job, std::optional<std::string> ordered);
   wire::Task<std::string> dismiss_workers(std::string job, std::set<WorkerId> workers);
 
  private:

@@ -30,6 +30,7 @@
 
 #include "base/limits.hpp"
 #include "base/pack.hpp"
+#include "base/settings.hpp"
 #include "base/units.hpp"
 #include "wire/vouch.hpp"
 #include "wire/whereabouts.hpp"
@@ -151,6 +152,7 @@ struct Statement {
   bool failed = false;
   // Any stop on purpose will be told, so if the source falls silent with no word, it has failed.
   bool should_run = false;
+  Settings settings;  // the same in all its statements
 
   // Whether the source made it, and so was there.
   bool is_own() const { return kind < Kind::stop; }
@@ -160,7 +162,7 @@ struct Statement {
   bool operator==(const Statement&) const = default;
   MSGPACK_DEFINE(kind, source, launch, began, process, window, unacknowledged_from, deadline, lives, segments,
                  provisional, first_window, coordinated, vouches, version, resumes_with, untracked, whereabouts, deaths,
-                 stopped_at, failed, should_run)
+                 stopped_at, failed, should_run, settings)
 };
 
 }  // namespace holdup::wire

@@ -29,10 +29,10 @@ TEST(Metrics, ASpellThatANewRunWillContinueDoesNotEndBeforeItsFirstReport) {
   EXPECT_THAT(metrics_after_harm(2, 27, 34), testing::HasSubstr("harmed_seconds{job_name=\"j\"} 70\n"));
 }
 
-// docs/reference/metrics.md gives this number.
-TEST(Metrics, AJobHasAtMost72Series) {
+// Of a job that has every kind of series, and whatever is in `more`.
+std::string fullest_metrics(Json more) {
   TestPeer peer;
-  Json more{{"health", {{"throughput", 0.5}, {"latency", 2}, {"since_output_ms", 10}}}};
+  more["health"] = {{"throughput", 0.5}, {"latency", 2}, {"since_output_ms", 10}};
   for (int op = 0; op < 32; ++op) {
     more["operators"].push_back(
         {{"op", std::to_string(op)}, {"share", 0.01}, {"busy", 0.1}, {"records", 5}, {"ns_per_record", 9}});
@@ -50,10 +50,33 @@ TEST(Metrics, AJobHasAtMost72Series) {
     status.jobs = {{.job = "j", .running = true, .published = kStart + 1}};
   });
   peer.get(job_path("j", "incidents"));  // waits for the index
-  std::istringstream metrics(peer.get("/metrics"));
+  return peer.get("/metrics");
+}
+
+int series_of_jobs(const std::string& text) {
+  std::istringstream metrics(text);
   int series = 0;
   for (std::string line; std::getline(metrics, line);) series += line.find("job_name=") != line.npos ? 1 : 0;
-  EXPECT_EQ(series, 72);
+  return series;
+}
+
+// docs/reference/metrics.md gives this number. Operators have what is left of it, in fours.
+TEST(Metrics, AJobHasAtMost72Series) {
+  const auto fills_the_bound = testing::AllOf(testing::Gt(72 - 4), testing::Le(72));
+  EXPECT_THAT(series_of_jobs(fullest_metrics(Json::object())), fills_the_bound);
+  Json more{{"objectives_for_s", 1}, {"labels", {{"owner", "a\"\n"}}}, {"measures", {{"checkpoint_upload", 3}}}};
+  for (const char* name : {"latency", "backlog", "throughput", "progress"}) {
+    more["measures"][name] = 2.5;
+    more["objectives"].push_back({{"name", name}, {"limit", 1}, {"met", false}, {"breached_s", 2}});
+  }
+  const std::string metrics = fullest_metrics(more);
+  EXPECT_THAT(series_of_jobs(metrics), fills_the_bound);
+  for (const char* line :
+       {R"(latency_seconds{job_name="j"} 2.5)", R"(backlog_records{job_name="j"} 2.5)",
+        R"(records_per_second{job_name="j"} 2.5)", R"(checkpoint_upload_seconds{job_name="j"} 3)",
+        R"(objective_met{job_name="j",objective="backlog"} 0)", R"(job_labels{job_name="j",owner="a\"\\x0a"} 1)",
+        R"(paging_seconds{job_name="j",kind="slow_worker",host=""} 2)", R"(operator_busy_ratio{job_name="j",op="2"})"})
+    EXPECT_THAT(metrics, testing::HasSubstr(line));
 }
 
 TEST(Metrics, APeerThatIsNotReadyGivesNoReportsAge) {

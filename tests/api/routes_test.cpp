@@ -229,6 +229,21 @@ TEST(Routes, AStreamEndsWhenItsPeerLosesTheLedgerOrStops) {
   EXPECT_EQ(peer.get(job_path("j", "stream")), "");
 }
 
+TEST(Routes, ObjectivesAreCheckedAndOverrideTheJobsOwn) {
+  TestPeer peer;
+  peer.backend.objectives.of_job = "backlog=7";
+  const auto order = [&](const Json& text) {
+    const Json body{{"order", "objectives"}, {"job", "j"}, {"objectives", text}};
+    return Json::parse(peer.client().post("/api/v1/orders", body, kPatience)).at("objectives").dump();
+  };
+  EXPECT_EQ(order("latency=500ms"), R"([{"name":"latency","limit":0.5}])");
+  EXPECT_THAT([&] { order("latency=1s,backlog=x"); }, refuses(Code::bad_request, "backlog=x"));
+  for (const Json& bad : {Json(" , "), Json(3), Json()}) EXPECT_THAT([&] { order(bad); }, refuses(Code::bad_request));
+  EXPECT_THAT(peer.get(job_path("j", "objectives")), HasSubstr(R"("set_by_command":"latency=500ms")"));
+  EXPECT_EQ(order("none"), "[]");
+  EXPECT_EQ(order(""), R"([{"name":"backlog","limit":7.0}])");
+}
+
 TEST(Routes, OrdersReachTheBackend) {
   TestPeer peer;
   const auto order = [&](const char* what) {

@@ -65,6 +65,11 @@ class StoredBackend : public api::Backend {
     return "draining " + peer;
   }
   std::string accept_pace(const std::string& job) override { return "accepted " + job; }
+  ObjectiveTexts update_objectives(const std::string& /*job*/, const std::optional<std::string>& ordered) override {
+    objectives.ordered = ordered.value_or(objectives.ordered);
+    return objectives;
+  }
+  ObjectiveTexts objectives;
   std::string dismiss_workers(const std::string& job, const std::set<WorkerId>& workers) override {
     return "dismissed " + std::to_string(workers.size()) + " of " + job;
   }

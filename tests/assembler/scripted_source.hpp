@@ -30,6 +30,7 @@ struct ScriptedSource {
   std::vector<ScriptedLife> lives;  // in order
   int goodbye = kForEver, killed = kForEver;
   std::string version;
+  Settings settings;
 
   int began() const { return lives.front().from; }
   Incarnation process() const { return static_cast<Incarnation>(id) * segment::kLivesInAProcess; }
@@ -56,6 +57,7 @@ struct ScriptedSource {
     wire::Statement statement{kind, id, launch, time_at(began()), process(), kFirstWindow + window};
     statement.unacknowledged_from = kFirstWindow + unacknowledged_from;
     statement.version = version;
+    statement.settings = settings;
     statement.deadline = statement.window + wire::kHelloWindows;
     std::map<WorkerId, wire::Life> latest;
     for (const ScriptedLife& life : lives) {

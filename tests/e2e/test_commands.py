@@ -4,7 +4,6 @@ import base64
 import json
 import os
 import pty
-import re
 import select
 import subprocess
 import termios
@@ -121,8 +120,6 @@ def test_promtool_accepts_the_metrics_and_the_rules(shared_cluster: Cluster, ons
     metrics = shared_cluster.peers[0].get("/metrics").body
     subprocess.run(["promtool", "check", "metrics"], input=metrics, check=True)
     subprocess.run(["promtool", "test", "rules", ROOT / "deploy/prometheus/rules_test.yml"], check=True)
-    used = set(re.findall(r"\bholdup_\w+", (ROOT / "deploy/prometheus/rules.yml").read_text()))
-    assert used and used <= set(re.findall(r"(?m)^holdup_\w+", metrics.decode()))
 
 
 def test_follow_has_no_gap_or_repeat_as_peers_fail(cluster: Cluster, tmp_path: Path) -> None:

@@ -2,15 +2,13 @@
 
 import json
 import re
-import subprocess
-import urllib.parse
-import urllib.request
 from collections.abc import Iterator
 from pathlib import Path
 from string import Template
 
+import local_prometheus
 import pytest
-from local_cluster import ROOT, Cluster, Json, free_ports, wait_for
+from local_cluster import ROOT, Cluster, Json, wait_for
 
 DASHBOARD = json.loads((ROOT / "deploy" / "grafana" / "dashboard.json").read_text())
 VARIABLES = {"cluster": "holdup", "job": "slow", "__rate_interval": "20s"}
@@ -18,23 +16,12 @@ VARIABLES = {"cluster": "holdup", "job": "slow", "__rate_interval": "20s"}
 
 @pytest.fixture
 def prometheus(cluster: Cluster, tmp_path: Path) -> Iterator[str]:
-    targets = [peer.url.removeprefix("http://") for peer in cluster.peers]
-    scrape = {"job_name": "holdup", "scrape_interval": "1s", "static_configs": [{"targets": targets}]}
-    (tmp_path / "prometheus.yml").write_text(json.dumps({"scrape_configs": [scrape]}))
-    address = f"127.0.0.1:{free_ports(1)}"
-    options = ("--config.file=prometheus.yml", "--storage.tsdb.path=series", f"--web.listen-address={address}")
-    with subprocess.Popen(["prometheus", *options], cwd=tmp_path) as server:
+    with local_prometheus.scraping(cluster, tmp_path) as address:
         yield address
-        server.kill()
 
 
 def ask(prometheus: str, query: str) -> list[Json]:
-    url = f"http://{prometheus}/api/v1/query?query={urllib.parse.quote(Template(query).substitute(VARIABLES))}"
-    try:
-        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, timeout=10) as reply:
-            return list(json.load(reply)["data"]["result"])
-    except OSError:
-        return []
+    return local_prometheus.ask(prometheus, Template(query).substitute(VARIABLES))
 
 
 def test_every_query_returns_data_with_the_labels_of_its_legend(cluster: Cluster, prometheus: str) -> None:

@@ -64,7 +64,8 @@ def all_ended(report: Json) -> bool:
 def test_channels_match_a_straggler_is_named_and_a_restart_is_a_new_generation(
     cluster: Cluster, tmp_path: Path, live: bool
 ) -> None:
-    with Flink(tmp_path / "flink", cluster.address, {"restart-strategy.fixed-delay.delay": "0s"}) as flink:
+    settings = {"restart-strategy.fixed-delay.delay": "0s", "holdup.objectives": "progress=5m", "holdup.labels": "a=1"}
+    with Flink(tmp_path / "flink", cluster.address, settings) as flink:
         check_odd_shapes(cluster, flink, tmp_path / "odd.jsonl")
 
         job_id = flink.submit(JOB, "FraudScoring", flink.faults)
@@ -95,6 +96,7 @@ def test_channels_match_a_straggler_is_named_and_a_restart_is_a_new_generation(
         resumed = cluster.wait_for_report(JOB, lambda report: report["generation"] > 1 and report["complete"], 120)
         assert [worker["name"] for worker in resumed["workers"]] == [worker["name"] for worker in first["workers"]]
         assert {worker["process"] for worker in resumed["workers"]} <= {"tm-1", "tm-3"}
+        assert resumed["objectives"][0]["limit"] == 300 and resumed["labels"] == {"a": "1"}
 
         flink.cancel(job_id)
         cluster.wait_for_report(JOB, all_ended)

@@ -57,6 +57,19 @@ def test_a_link_names_the_job_that_the_page_chose(peer: ScriptedPeer, page: webd
     assert f"job={JOB}" in str(page.find_element(By.LINK_TEXT, "b:2").get_attribute("href"))
 
 
+def test_an_objective_that_is_not_met_is_no_all_clear(peer: ScriptedPeer, page: webdriver.Chrome) -> None:
+    calm = report({"kind": "none", "text": "Nothing stands out.", "advice": ""})
+    backlog = {"name": "backlog", "limit": 10, "value": None, "met": None, "note": "untold"}
+    latency = {"name": "latency", "limit": 2, "value": 3.5, "met": False, "breached_s": 12}
+    for objectives, words in (([backlog], "backlog cannot be checked"), ([latency], "Breached for 12 s: 3.5 s")):
+        peer.latest = calm | {"objectives": objectives, "bad_settings": {"labels": ["<b>x</b>: bad"]}}
+        page.get("about:blank")
+        page.get(peer.url)
+        sees(page, "#verdict", words)
+        sees(page, "#verdict", "Ignored in HOLDUP_LABELS: <b>x</b>: bad")
+        assert "Nothing is holding" not in text_of(page, "#verdict")
+
+
 def test_events_are_offered_only_while_a_bundle_can_be_made(peer: ScriptedPeer, page: webdriver.Chrome) -> None:
     peer.status["segments"] = {"bytes": 99, "budget_bytes": 100}
     for age, offered in ((30, True), (55, False)):

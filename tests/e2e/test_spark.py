@@ -112,10 +112,14 @@ def test_a_fetch_waits_for_the_executor_with_the_blocks(shared_cluster: Cluster,
     assert "shuffle fetch from or to executor-1" in trace.read_text()
 
 
-def test_a_stage_of_pyspark_keeps_its_name(shared_cluster: Cluster, tmp_path: Path) -> None:
-    with Spark(tmp_path, shared_cluster.environment, OLDER) as spark:
-        assert spark.submit("counts", "local[1]", [ROOT / "tests/data/spark/repeated_count.py"]).wait(PATIENCE_S) == 0
-    shared_cluster.wait_for_report("counts", lambda report: all(row.get("ended") for row in report["workers"]))
+def test_a_stage_of_pyspark_keeps_its_name_and_the_job_its_objectives(shared_cluster: Cluster, tmp_path: Path) -> None:
+    environment = shared_cluster.environment | {"HOLDUP_OBJECTIVES": "latency=9s", "HOLDUP_LABELS": "tier=1"}
+    program, settings = [ROOT / "tests/data/spark/repeated_count.py"], {"spark.holdup.objectives": "latency=1m"}
+    with Spark(tmp_path, environment, OLDER) as spark:
+        assert spark.submit("counts", "local[1]", program, settings).wait(PATIENCE_S) == 0
+    last = shared_cluster.wait_for_report("counts", lambda report: all(row.get("ended") for row in report["workers"]))
+    assert last["objectives"] == [{"name": "latency", "limit": 60, "value": None, "met": None, "note": "ended"}]
+    assert last["labels"] == {"tier": "1"}
     ops = {row["op"] for report in shared_cluster.reports("counts") for row in report["operators"]}
     assert {op for op in ops if op.startswith("stage ")} == {"stage count at <unknown>:0"}
 

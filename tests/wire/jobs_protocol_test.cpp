@@ -73,6 +73,12 @@ TEST(JobsProtocol, StatementsKeepTheirFields) {
                       tuple<tuple<int, int, int, int, int>>({1, 2, 3, 4, 5}), true, 10, false, tuple(), "v", 11));
 }
 
+TEST(JobsProtocol, AStatementsSettingsKeepTheirPlaceAndNames) {
+  const std::string packed = pack(Statement{.settings{{kObjectivesSetting, "o"}, {kLabelsSetting, "l"}}});
+  const auto fields = msgpack::unpack(packed.data(), packed.size());
+  EXPECT_EQ(fields->via.array.ptr[22].as<Settings>(), Settings({{"objectives", "o"}, {"labels", "l"}}));
+}
+
 TEST(JobsProtocol, AGreetingsIntroductionKeepsItsFields) { expect_fields(Introduction{{}, "j", 2}, tuple("j", 2)); }
 
 TEST(JobsProtocol, SpansKeepTheirFieldsAndPlaceJobsAsBefore) {

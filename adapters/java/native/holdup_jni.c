@@ -40,7 +40,8 @@ static jlongArray counts_to_java(JNIEnv* env, holdup_counters of) {
 }
 
 NATIVE(jlong, open, jbyteArray name, jint workers, jbyteArray run, jbyteArray cluster, jbyteArray credentials,
-       jlong buffer_bytes, jint ring_events, jlong paced_from_ns, jboolean quiet, jbyteArray program) {
+       jlong buffer_bytes, jint ring_events, jlong paced_from_ns, jboolean quiet, jbyteArray program,
+       jbyteArray objectives, jbyteArray labels) {
   const holdup_options options = {.size = sizeof options,
                                   .job = TEXT(name),
                                   .workers = workers,
@@ -51,7 +52,9 @@ NATIVE(jlong, open, jbyteArray name, jint workers, jbyteArray run, jbyteArray cl
                                   .ring_events = ring_events,
                                   .paced_from_ns = paced_from_ns,
                                   .quiet = quiet,
-                                  .program = TEXT(program)};
+                                  .program = TEXT(program),
+                                  .objectives = TEXT(objectives),
+                                  .labels = TEXT(labels)};
   errno = 0;
   holdup_job* opened = holdup_open(&options);
   if (opened == NULL && errno == EDESTADDRREQ) return holdup_Native_BAD_SETTINGS;

@@ -415,6 +415,8 @@ class Job:
         paced_from_ns: int = 0,
         quiet: bool = False,
         program: str | None = None,
+        objectives: str | None = None,
+        labels: str | None = None,
     ) -> None:
         turned_off = os.environ.get("HOLDUP_DISABLE", "") not in ("", "0")
         self._c: Any = TurnedOff() if turned_off else load()
@@ -426,6 +428,7 @@ class Job:
         places = _text(run), _text(cluster), _text(credentials)
         options = Options(ctypes.sizeof(Options), _text(name), workers, *places, buffer_bytes, ring_events)
         options.paced_from_ns, options.quiet, options.program = paced_from_ns, quiet, _text(program)
+        options.objectives, options.labels = _text(objectives), _text(labels)
         self._owned = _Handle(None if turned_off else self._open(options))
         self._handle = self._owned.for_use
         if self._handle:

@@ -29,6 +29,8 @@ class Options(ctypes.Structure):
         ("context", c_void_p),
         ("quiet", c_int),
         ("program", c_char_p),
+        ("objectives", c_char_p),
+        ("labels", c_char_p),
     ]
 
 

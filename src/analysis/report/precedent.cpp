@@ -285,6 +285,8 @@ Precedent read(Report report, const WindowSpec& spec, const Numbering& expected)
   const bool relaunched =
       report["generation"].get_uint64().value() != spec.generation || (!spec.is_elastic() && before != expected);
   Precedent precedent{std::string(report["digest"].get_string().value()), past_in(report, spec), expected};
+  if (const std::string_view packed = field_or(report["state"], "objectives", ""sv); !packed.empty())
+    precedent.objectives = unpack<ObjectivesPast>(from_base64(packed));
   Past& past = precedent.past;
   if (spec.is_elastic() && !relaunched) precedent.numbering = expected.with(still_needed(past, before));
   renumber(before, precedent.numbering, past);
@@ -331,12 +333,13 @@ Precedent read_precedent(std::string_view report, const WindowSpec& spec, const 
   return precedent;
 }
 
-void write_state(const Past& past, JsonWriter& json) {
+void write_state(const Past& past, const ObjectivesPast& objectives, JsonWriter& json) {
   std::string lives;
   for (const Member& member : past.members) lives += static_cast<char>(member.life);
   json.open_object("state");
   json.string("lives", lives);
   json.string("past", to_base64(compress(pack(past))));
+  json.string("objectives", to_base64(pack(objectives)));
   if (std::ranges::any_of(past.members, &Member::written_off)) {
     json.open_array("written_off");
     for (WorkerId id = 0; id < past.members.size(); ++id) {

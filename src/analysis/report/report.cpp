@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "analysis/objectives/objectives.hpp"
 #include "analysis/report/path_json.hpp"
 #include "analysis/report/precedent.hpp"
 #include "analysis/report/profile.hpp"
@@ -57,12 +58,13 @@ std::string compose(const Observation& seen, const Precedent& precedent, Verdict
   write_heading(now, json);
   write_deployment(deployment, json);
   json.tree("health", health_json(verdict));
+  const ObjectivesPast objectives = write_objectives(now, verdict, precedent.objectives, json);
   json.tree("verdict", with_beginning(verdict_json(now, verdict, chain), now, verdict, deployment.last_change));
   json.tree("explanation", explanation_json(now, verdict));
   write_path(now, blocked, chain, json);
   if (const Json profile = profile_json(now); !profile.is_null()) json.tree("profile", profile);
   write_workers(now, json);
-  write_state(verdict.next, json);
+  write_state(verdict.next, objectives, json);
   json.string("previous", precedent.digest);
   json.string("digest", fmt::format("{:016x}", hash(json.text())));
   json.close_object();

@@ -13,7 +13,7 @@ constexpr Nanos kStuckAfter = 3 * kSecond;  // longer than a cluster takes to st
 Courier::Courier(wire::Loop& loop, wire::Network& network, Options options)
     : loop_(loop),
       options_(std::move(options)),
-      sources_({options_.run, options_.workers}, options_.version, options_.whereabouts,
+      sources_({options_.run, options_.workers}, options_.version, options_.settings, options_.whereabouts,
                [&loop] { return loop.random(); }),
       backlog_([this](const segment::Header& header, Fate fate) { on_settled(header, fate); },
                [this](const segment::Header& header) {

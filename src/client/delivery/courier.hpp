@@ -39,6 +39,7 @@ class Courier {
     std::function<bool(std::int32_t pid)> has_exited;        // of another process there, if the machine is known
     std::string program;                                     // as in holdup_options
     std::function<void(const std::string& job)> on_renamed;  // in one process of the launch
+    Settings settings;
   };
 
   Courier(wire::Loop& loop, wire::Network& network, Options options);

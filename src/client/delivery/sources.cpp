@@ -19,7 +19,8 @@ Source& Sources::source_of(Incarnation incarnation, WindowId window) {
                                  .process = process,
                                  .first_window = all_.empty() ? window : 0,
                                  .version = version_,
-                                 .whereabouts = whereabouts_};
+                                 .whereabouts = whereabouts_,
+                                 .settings = settings_};
   return all_.emplace_back(identity, window, vouches_, deaths_);
 }
 

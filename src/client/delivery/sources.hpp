@@ -14,10 +14,11 @@ namespace holdup::client {
 
 class Sources {
  public:
-  Sources(wire::Launch launch, std::string version, wire::Whereabouts whereabouts,
+  Sources(wire::Launch launch, std::string version, Settings settings, wire::Whereabouts whereabouts,
           std::function<std::uint64_t()> random)
       : launch_(std::move(launch)),
         version_(std::move(version)),
+        settings_(std::move(settings)),
         whereabouts_(whereabouts),
         random_(std::move(random)) {}
   Sources(const Sources&) = delete;
@@ -59,6 +60,7 @@ class Sources {
 
   wire::Launch launch_;
   std::string version_;
+  Settings settings_;
   wire::Whereabouts whereabouts_;
   std::function<std::uint64_t()> random_;
   Vouches vouches_{random_};

@@ -36,6 +36,18 @@ const char* from_environment(const char* variable, const char* otherwise) {
 
 std::string run_of(const holdup_options& options) { return text(from_environment("HOLDUP_RUN", options.run)); }
 
+// The peers read these, and reports say what is wrong with them.
+Settings stated_in(const holdup_options& options) {
+  Settings settings;
+  const auto state = [&](const char* name, const char* given, const char* variable) {
+    const std::string value = text(given).empty() ? from_environment(variable, "") : given;
+    if (!value.empty()) settings[name] = segment::clean_name(value);
+  };
+  state(kObjectivesSetting, options.objectives, "HOLDUP_OBJECTIVES");
+  state(kLabelsSetting, options.labels, "HOLDUP_LABELS");
+  return settings;
+}
+
 const holdup_options& checked(const holdup_options& options) {
   const auto require = [](bool condition, const std::string& rule) {
     if (!condition) throw Error(rule);
@@ -146,6 +158,7 @@ Shipper::Options Job::shipper_options(const holdup_options& options) {
                            wire::cluster_addresses(text(options.cluster)), options.buffer_bytes},
                           options.paced_from_ns};
   result.courier.version = segment::clean_end(from_environment("HOLDUP_VERSION", ""), kMaxVersionBytes);
+  result.courier.settings = stated_in(options);
   result.courier.whereabouts = own_whereabouts();
   result.courier.has_exited = has_exited;
   result.courier.on_refusal = [this](const std::string& reason) { notices_.tell(reason, reason); };

@@ -59,7 +59,8 @@ public final class Job implements AutoCloseable {
     Native.load();
     final long opened = Native.open(Native.bytes(name), workers, Native.bytes(options.run),
         Native.bytes(options.cluster), Native.bytes(options.credentials), options.bufferBytes, options.ringEvents,
-        options.pacedFromNs, options.quiet, Native.bytes(options.program));
+        options.pacedFromNs, options.quiet, Native.bytes(options.program), Native.bytes(options.objectives),
+        Native.bytes(options.labels));
     return opened == Native.BAD_SETTINGS ? new Job(0, error()) : new Job(checked(opened), "");
   }
 

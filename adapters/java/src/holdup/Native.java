@@ -84,7 +84,7 @@ final class Native {
   }
 
   static native long open(byte[] name, int workers, byte[] run, byte[] cluster, byte[] credentials, long bufferBytes,
-      int ringEvents, long pacedFromNs, boolean quiet, byte[] program);
+      int ringEvents, long pacedFromNs, boolean quiet, byte[] program, byte[] objectives, byte[] labels);
 
   static native byte[] error();
 

@@ -10,6 +10,8 @@ public final class Options {
   long pacedFromNs;
   boolean quiet;
   String program;
+  String objectives;
+  String labels;
 
   /** The same in all processes of one launch of the job. A new value replaces the launch that is running. */
   public Options run(String launch) {
@@ -55,6 +57,18 @@ public final class Options {
   /** The library says nothing on standard error, as the caller shows {@link Job#problem} itself. */
   public Options quiet() {
     quiet = true;
+    return this;
+  }
+
+  /** What counts as harm, such as "latency=2s,for=30s". */
+  public Options objectives(String text) {
+    objectives = text;
+    return this;
+  }
+
+  /** For the job's alerts, such as "tier=1,owner=payments". */
+  public Options labels(String text) {
+    labels = text;
     return this;
   }
 

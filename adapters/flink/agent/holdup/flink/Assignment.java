@@ -34,10 +34,13 @@ final class Assignment {
   List<Assignment> finished = List.of();
   /** What tells the job from others, if its name is one of Flink's defaults. */
   String program;
+  /** Null if neither the job's configuration nor the JobManager's environment has them. */
+  String objectives;
+  String labels;
 
   Object encode() {
     return new Object[] {VERSION, job, run, workers, worker, op, name, process, host, firstSenders, receivers, channels,
-        attempt, finished.stream().map(Assignment::encode).toArray(), program};
+        attempt, finished.stream().map(Assignment::encode).toArray(), program, objectives, labels};
   }
 
   static Assignment decode(Object encoded) {
@@ -62,6 +65,10 @@ final class Assignment {
     result.attempt = (Integer) fields.next();
     result.finished = Arrays.stream((Object[]) fields.next()).map(Assignment::decode).collect(Collectors.toList());
     result.program = fields.hasNext() ? (String) fields.next() : null;
+    if (fields.hasNext()) {
+      result.objectives = (String) fields.next();
+      result.labels = (String) fields.next();
+    }
     return result;
   }
 }

@@ -66,6 +66,8 @@ final class Roster {
     result.program = program;
     result.run = runOf(execution);
     result.workers = workers;
+    result.objectives = graph.getJobConfiguration().getString("holdup.objectives", System.getenv("HOLDUP_OBJECTIVES"));
+    result.labels = graph.getJobConfiguration().getString("holdup.labels", System.getenv("HOLDUP_LABELS"));
     result.firstSenders = subtask.getJobVertex().getInputs().stream()
         .mapToInt(input -> firstWorkers.get(input.getProducer().getJobVertexId()))
         .toArray();

@@ -48,6 +48,8 @@ final class Session {
           new Options()
               .run(assignment.run)
               .program(assignment.program)
+              .objectives(assignment.objectives)
+              .labels(assignment.labels)
               .cluster(Agent.cluster())
               .ringEvents(RING_EVENTS)
               .quiet());

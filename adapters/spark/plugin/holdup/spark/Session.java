@@ -34,6 +34,8 @@ final class Session {
             .run(settings.get("run"))
             .ringEvents(RING_EVENTS)
             .program(settings.get("program"))
+            .objectives(settings.get("objectives"))
+            .labels(settings.get("labels"))
             .cluster(variable("HOLDUP_CLUSTER", settings.get("cluster")))
             .credentials(variable("HOLDUP_CREDENTIALS", settings.get("credentials"))));
     if (!job.isOpen() && !job.problem().isEmpty()) {
@@ -47,7 +49,9 @@ final class Session {
         given.isEmpty() ? System.getProperty("user.name") + " " + mainOf(conf) : "", "run",
         variable("HOLDUP_RUN", UUID.randomUUID().toString()), "cluster",
         conf.get("spark.holdup.cluster", variable("HOLDUP_CLUSTER", "")), "credentials",
-        conf.get("spark.holdup.credentials", variable("HOLDUP_CREDENTIALS", "")));
+        conf.get("spark.holdup.credentials", variable("HOLDUP_CREDENTIALS", "")), "objectives",
+        conf.get("spark.holdup.objectives", variable("HOLDUP_OBJECTIVES", "")), "labels",
+        conf.get("spark.holdup.labels", variable("HOLDUP_LABELS", "")));
   }
 
   /** The application's script or jars. PySpark that is run without spark-submit has neither, but has a directory. */
