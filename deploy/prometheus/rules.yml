@@ -155,6 +155,15 @@ groups:
           summary: "The disk is full on {{ $value }} of holdup's peers"
           description: "Events may be lost if another peer fails. holdup status says which."
 
+      - alert: HoldupCredentialsNeedAttention
+        expr: max by (job, instance) (holdup_credentials_problem) > 0
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires soon, or its new credentials cannot be used"
+          description: "Run holdup status against that peer, which says which."
+
       - alert: HoldupAbsent
         expr: >-
           max by (job) (holdup_ready) == 0

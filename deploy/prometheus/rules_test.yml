@@ -203,6 +203,21 @@ tests:
               description: Events may be lost if another peer fails. holdup status says which.
       - {eval_time: 4m, alertname: HoldupDiskFull}
 
+  - name: credentials that need attention warn, but not while their files are being copied
+    interval: 1m
+    input_series:
+      - {series: 'holdup_credentials_problem{instance="a"}', values: 0 1 0 1x7}
+      - {series: 'holdup_credentials_problem{instance="b"}', values: 0x10}
+    alert_rule_test:
+      - {eval_time: 7m, alertname: HoldupCredentialsNeedAttention}
+      - eval_time: 9m
+        alertname: HoldupCredentialsNeedAttention
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: The certificate of a expires soon, or its new credentials cannot be used
+              description: Run holdup status against that peer, which says which.
+
   - name: a lost peer warns, and losing all of them is no silence
     interval: 1m
     input_series:

@@ -39,7 +39,7 @@ Each has a paragraph of its own, so that changes to two of them merge. When you 
 
 **1350.** A Flink job of independent pipelines that loses a TaskManager for good has the health `unknown`, and only warns. 0.5.0 does the same. Open.
 
-**1304.** After an upgrade or a change of token, healthy jobs are reported as crashed, and page. [Fixed](../how-a-process-ends.md), with `test_a_job_that_the_cluster_refuses_does_not_page_and_why_says_so`. After a change of token the job is still unwatched until it restarts.
+**1304.** After an upgrade or a change of token, healthy jobs are reported as crashed, and page. [Fixed](../how-a-process-ends.md), with `test_a_job_that_the_cluster_refuses_does_not_page_and_why_says_so`. A job now also [follows a change of token](../credentials.md).
 
 **1305.** Two unrelated programs with the same default name displace each other, and a straggler goes unnamed. [Fixed](../default-names.md), with `DefaultNames.*` and `test_default_names.py`.
 
@@ -89,7 +89,7 @@ Each has a paragraph of its own, so that changes to two of them merge. When you 
 
 **1335.** A wiped peer of a fleet is slow to be ready, in proportion to the history. Open.
 
-**1336.** A certificate that is renewed in place is ignored, and nothing warns of its expiry. Open.
+**1336.** A certificate that is renewed in place is ignored, and nothing warns of its expiry. [Fixed](../credentials.md), with `Renewal.*` and `test_renewal.py`.
 
 **1337.** The chart forbids `pidfd_getfd`, so removing an unreachable member can stall reports. The image has an etcd that is no longer supported. Open.
 

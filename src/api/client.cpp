@@ -9,7 +9,7 @@
 
 #include "base/descriptor.hpp"
 #include "wire/address.hpp"
-#include "wire/issuer.hpp"
+#include "wire/certificates.hpp"
 
 namespace holdup::api {
 namespace {
@@ -50,8 +50,8 @@ class CertificateCheck {
     SSL_CTX* tls = client.ssl_context();
     if (!credentials) {
       SSL_CTX_set_default_verify_paths(tls);
-    } else if (SSL_CTX_load_verify_file(tls, credentials->authority.c_str()) != 1) {
-      throw Unreachable("cannot read the authority in the credentials");
+    } else {
+      wire::trust(*SSL_CTX_get_cert_store(tls), *credentials->now());
     }
     SSL_CTX_set_verify(tls, SSL_VERIFY_PEER, nullptr);
     SSL_CTX_set_cert_verify_callback(tls, verify, this);
@@ -174,10 +174,7 @@ Client::Headers Client::call(const std::string& path, const std::string& body, P
   request.path = url_.substr(root) + path;
   request.body = body;
   if (!body.empty()) request.set_header("Content-Type", "application/json");
-  if (credentials_) {
-    client.set_bearer_token_auth(credentials_->peer_token.empty() ? credentials_->reader_token
-                                                                  : credentials_->peer_token);
-  }
+  if (credentials_) client.set_bearer_token_auth(wire::token_for(*credentials_->now(), &wire::Secrets::reader));
 
   int status = 0;
   Headers headers;

@@ -46,10 +46,10 @@ void Guard::admit(const Request& request, Role role, Clock::time_point now) {
 bool Guard::has_role(const Request& request, Role role) const {
   if (!credentials_ || role == Role::anyone) return true;
   const std::string token = bearer_token(request);
-  if (wire::token_matches(credentials_->peer_token, token)) return true;
+  const auto secrets = credentials_->now();
+  if (wire::token_matches(secrets->peer, token)) return true;
   // A browser repeats a password by itself, so a password never administers.
-  return role == Role::reader &&
-         wire::token_matches(credentials_->reader_token, token.empty() ? request.password : token);
+  return role == Role::reader && wire::token_matches(secrets->reader, token.empty() ? request.password : token);
 }
 
 void Guard::check_rate(const std::string& client, Clock::time_point now) {

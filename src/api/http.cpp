@@ -9,10 +9,10 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
-#include <fstream>
 #include <nlohmann/json.hpp>
 #include <system_error>
 
+#include "api/https.hpp"
 #include "api/windows.hpp"
 
 namespace holdup::api {
@@ -34,12 +34,6 @@ constexpr std::array<std::pair<const char*, const char*>, 5> kCommonHeaders{{
     {"Referrer-Policy", "no-referrer"},
     {"Cache-Control", "no-store"},
 }};
-
-std::string read_pem(const std::filesystem::path& path) {
-  std::ifstream file(path);
-  if (!file) throw Error(fmt::format("cannot read the peer's certificate or key at '{}'", path.string()));
-  return {std::istreambuf_iterator<char>(file), {}};
-}
 
 int listen_on(const std::string& host, std::uint16_t port) {
   const auto fail = [&](const std::string& cause) {
@@ -220,13 +214,14 @@ std::string lower_case(std::string text) {
 
 struct Listener::Impl {
   Handler handler;
-  std::string certificate, key;
+  std::shared_ptr<const wire::Secrets> first_secrets;
+  std::optional<HttpsCertificates> certificates;
   MHD_Daemon* daemon = nullptr;
 };
 
 Listener::Listener(const std::string& host, std::uint16_t port, const std::optional<wire::Credentials>& credentials,
                    Handler handler)
-    : impl_(std::make_unique<Impl>(Impl{std::move(handler)})) {
+    : impl_(std::make_unique<Impl>(std::move(handler))) {
   unsigned flags = MHD_USE_THREAD_PER_CONNECTION | MHD_USE_POLL_INTERNAL_THREAD | MHD_USE_ITC;
   std::vector<MHD_OptionItem> options{
       {MHD_OPTION_CONNECTION_LIMIT, kMaxConnections},
@@ -235,11 +230,12 @@ Listener::Listener(const std::string& host, std::uint16_t port, const std::optio
       {MHD_OPTION_CONNECTION_MEMORY_LIMIT, kConnectionBytes},
   };
   if (credentials) {
-    impl_->certificate = read_pem(credentials->certificate);
-    impl_->key = read_pem(credentials->key);
+    const wire::Secrets& first = *(impl_->first_secrets = credentials->now());
     flags |= MHD_USE_TLS;
-    options.push_back({MHD_OPTION_HTTPS_MEM_CERT, 0, impl_->certificate.data()});
-    options.push_back({MHD_OPTION_HTTPS_MEM_KEY, 0, impl_->key.data()});
+    options.push_back({MHD_OPTION_HTTPS_MEM_CERT, 0, const_cast<char*>(first.certificate.c_str())});
+    options.push_back({MHD_OPTION_HTTPS_MEM_KEY, 0, const_cast<char*>(first.key.c_str())});
+    options.push_back({MHD_OPTION_NOTIFY_CONNECTION, reinterpret_cast<std::intptr_t>(HttpsCertificates::on_connection),
+                       &impl_->certificates.emplace(*credentials)});
     options.push_back({MHD_OPTION_HTTPS_PRIORITIES, 0, const_cast<char*>("NORMAL:-VERS-TLS1.0:-VERS-TLS1.1")});
   }
   options.push_back({MHD_OPTION_LISTEN_SOCKET, listen_on(host, port)});

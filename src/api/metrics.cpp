@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "api/client.hpp"
+#include "api/credential_health.hpp"
 #include "api/index.hpp"
 #include "api/pinner.hpp"
 #include "api/routes.hpp"
@@ -88,6 +89,14 @@ void add_peer(Exposition& out, const peer::Status& status, const Services& servi
   out.counter({"unpinned_incidents", "Incidents whose events this peer should have kept and could not.",
                services.pinner.failures()});
   out.gauge("retained_seconds", "The age of this peer's oldest raw events.", seconds(status.retained));
+  const auto health =
+      services.credentials ? health_of(*services.credentials, status.self, std::time(nullptr)) : CredentialHealth();
+  if (services.credentials) {
+    out.gauge("certificate_expiry_timestamp_seconds", "When this peer's certificate, or its authority, expires.",
+              health.expires_at);
+  }
+  out.gauge("credentials_problem", "1 if this peer's certificate expires soon, or its new credentials are unusable.",
+            !health.problem.empty());
   for (const peer::Counter& counter : status.counters) out.counter(counter);
 }
 

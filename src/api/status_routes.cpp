@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "api/credential_health.hpp"
 #include "api/pin_store.hpp"
 #include "api/routes.hpp"
 #include "base/limits.hpp"
@@ -48,6 +49,13 @@ std::vector<std::string> problems(const peer::Status& status) {
     found.resize(most + 1);
   }
   return found;
+}
+
+// What will need an operator, though the cluster is healthy.
+std::vector<std::string> warnings(const Call& call) {
+  if (!call.services.credentials) return {};
+  const std::string problem = health_of(*call.services.credentials, call.status.self, std::time(nullptr)).problem;
+  return problem.empty() ? std::vector<std::string>() : std::vector{problem};
 }
 
 Json peer_json(const peer::PeerState& peer) {
@@ -101,6 +109,7 @@ Response get_status(const Call& call) {
        {"ready", status.ready},
        {"repairing", status.repairing},
        {"problems", problems(status)},
+       {"warnings", warnings(call)},
        {"tolerate", status.redundancy.tolerate()},
        {"survives", {{"peers", margin.peers}, {"zone", margin.zone}, {"text", peer::describe_margin(status)}}},
        {"refusals", status.refusals},

@@ -1,49 +1,67 @@
 #include <fmt/core.h>
 
-#include <array>
-
 #include "cli/command.hpp"
-#include "store/disk.hpp"
-#include "wire/issuer.hpp"
+#include "cli/credential_files.hpp"
 
 namespace holdup::cli::credentials_command {
 namespace {
 
-namespace fs = std::filesystem;
+struct Options {
+  std::vector<std::string> hosts;
+  std::string directory = "holdup-credentials", rotate;
+  bool renew = false;
+};
 
-int write_credentials(const fs::path& directory, const std::vector<std::string>& hosts) {
-  if (fs::exists(directory) && !(fs::is_directory(directory) && fs::is_empty(directory))) {
-    throw Error(directory.string() + " already exists; new credentials would lock out all who hold the old ones");
-  }
-  const auto files = wire::issue_credentials(hosts);
-  const auto hand_out = [&](const char* role, const char* purpose, std::initializer_list<const char*> names) {
-    const auto disk = store::open_disk(directory / role);
-    for (const char* name : names) {
-      const auto file = disk->open(name);
-      file->write(0, std::array{std::string_view(files.at(name))});
-      file->sync();
-    }
-    fmt::print("{:<{}}  {}\n", (directory / role).string(), directory.string().size() + std::strlen("/reader"),
-               purpose);
+void tell_of_new(const std::filesystem::path& directory) {
+  const auto list = [&](const char* role, const char* purpose) {
+    const std::size_t width = directory.string().size() + std::strlen("/authority");
+    fmt::print("{:<{}}  {}\n", (directory / role).string(), width, purpose);
   };
-  hand_out("peer", "for every peer, and for administration",
-           {"ca.pem", "peer.pem", "peer.key", "source.token", "reader.token", "peer.token"});
-  hand_out("job", "for machines that send events", {"ca.pem", "source.token"});
-  hand_out("reader", "for people and tools that read reports", {"ca.pem", "reader.token"});
+  list("peer", "for every peer, and for administration");
+  list("job", "for machines that send events");
+  list("reader", "for people and tools that read reports");
+  list("authority", "for no machine: keep it safe, to add hosts or renew the certificate");
   fmt::print("Copy each to where it is needed, and name it there in HOLDUP_CREDENTIALS. They last {} years.\n",
              wire::kCertificateYears);
+}
+
+void tell_of_rotation(int step) {
+  constexpr std::array kEffects{"The new credentials are accepted beside the old ones.",
+                                "The new credentials are used, and the old ones are still accepted.",
+                                "The old credentials are no longer accepted."};
+  fmt::print("Step {} of {}. {}\nCopy the peer, job and reader directories over the old ones everywhere. {}\n", step,
+             kEffects.size(), kEffects.at(step - 1),
+             step < std::ssize(kEffects) ? "A minute after the last has arrived, run this again." : "That is all.");
+}
+
+int run(const Options& options) {
+  if (!options.rotate.empty()) {
+    tell_of_rotation(rotate_credentials(options.directory, options.rotate == "all", options.hosts));
+  } else if (options.renew) {
+    renew_certificate(options.directory, options.hosts);
+    fmt::print("{}/peer has a new certificate. Copy it to any new peer, and over the others' when you like.\n",
+               options.directory);
+  } else {
+    if (options.hosts.empty()) throw Error("name the peers' hosts, as in `holdup credentials a.example b.example`");
+    make_credentials(options.directory, options.hosts);
+    tell_of_new(options.directory);
+  }
   return 0;
 }
 
 const Command kCredentials(
-    "credentials", "Make the certificates and tokens for a cluster", [](CLI::App& app) -> Command::Action {
-      const auto hosts = std::make_shared<std::vector<std::string>>();
-      const auto directory = std::make_shared<std::string>("holdup-credentials");
-      app.add_option("hosts", *hosts, "Every name and IP address that peers have or will have; *.DOMAIN covers many")
-          ->required()
+    "credentials", "Make, renew or replace the certificates and tokens of a cluster",
+    [](CLI::App& app) -> Command::Action {
+      const auto options = std::make_shared<Options>();
+      app.add_option("hosts", options->hosts, "The peers' names and IP addresses; *.DOMAIN covers many")
           ->delimiter(',');
-      app.add_option("--out", *directory, "A new directory for them")->capture_default_str();
-      return [=] { return write_credentials(*directory, *hosts); };
+      app.add_option("--out", options->directory, "Their directory")->capture_default_str();
+      CLI::Option* const renew =
+          app.add_flag("--renew", options->renew, "Make a new certificate, for the old one's hosts and any others");
+      app.add_option("--rotate", options->rotate, "Take the next of three steps that replace the `tokens`, or `all`")
+          ->check(CLI::IsMember({"tokens", "all"}))
+          ->excludes(renew);
+      return [options] { return run(*options); };
     });
 
 }  // namespace

@@ -10,6 +10,7 @@
 #include "base/cores.hpp"
 #include "cli/command.hpp"
 #include "cli/config_file.hpp"
+#include "cli/credential_watch.hpp"
 #include "cli/options.hpp"
 #include "cli/peer_address.hpp"
 #include "cli/peer_backend.hpp"
@@ -94,6 +95,7 @@ bool run_boot(const Options& options, const MemoryBudget& memory) {
     sem_post(&interrupted);
   };
   const auto credentials = wire::Credentials::load(options.credentials);
+  const std::jthread credential_watch = watch_credentials(credentials);
   const wire::Endpoint http = wire::endpoint(options.address, wire::Port::http);
   const std::string bind_host = options.bind_host.empty() ? http.host : options.bind_host;
 

@@ -107,6 +107,8 @@ std::string render(const Json& status, const Options& options) {
   }
   for (const Json& problem : problems)
     text += terminal.paragraph(Style::warning, "Degraded: " + problem.get<std::string>());
+  for (const Json& warning : status.value("warnings", Json::array()))
+    text += terminal.paragraph(Style::warning, "Warning: " + printable(warning.get<std::string>()));
   if (status.contains("survives"))
     text += terminal.paragraph(Style::plain, printable(status.at("survives").value("text", "")));
   for (const Json& refusal : status.value("refusals", Json::array()))

@@ -156,7 +156,7 @@ Peer LocalCluster::describe(int index) const {
   if (options_.zones > 0) options["--zone"] = peer.zone = fmt::format("zone-{}", index % options_.zones + 1);
   if (options_.tolerate > 1) options["--tolerate"] = std::to_string(options_.tolerate);
   options["--dir"] = peer.directory;
-  if (credentials_) options["--credentials"] = fs::absolute(credentials_->authority).parent_path();
+  if (credentials_) options["--credentials"] = credentials_->directory();
   for (const auto& [option, value] : options) {
     if (!value.empty()) peer.argv.insert(peer.argv.end(), {option, value});
   }

@@ -55,9 +55,9 @@ wire::Address move_port(const wire::Address& address, int by) {
 // Without credentials etcd is on loopback, where a certificate that nobody trusts keeps browsers out.
 std::vector<std::string> tls_flags(const std::optional<wire::Credentials>& credentials, const EtcdVersion& version) {
   if (!credentials) return {"--peer-auto-tls"};
-  return {"--peer-client-cert-auth", "--peer-trusted-ca-file=" + fs::absolute(credentials->authority).string(),
-          "--peer-cert-file=" + fs::absolute(credentials->certificate).string(),
-          "--peer-key-file=" + fs::absolute(credentials->key).string(),
+  const auto file = [&](const char* name) { return (credentials->directory() / name).string(); };
+  return {"--peer-client-cert-auth", "--peer-trusted-ca-file=" + file(wire::Secrets::kAuthority),
+          "--peer-cert-file=" + file(wire::Secrets::kCertificate), "--peer-key-file=" + file(wire::Secrets::kKey),
           // It would match the caller's IP address against the certificate, which names hosts that may move.
           fmt::format("--{}peer-skip-client-san-verification", version < EtcdVersion{3, 6, 0} ? "experimental-" : "")};
 }

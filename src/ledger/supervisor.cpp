@@ -368,12 +368,39 @@ wire::Task<Done> Supervisor::serve(CheckRunnable request) {
 wire::Task<> Supervisor::launch(Stage stage, std::vector<wire::Address> members,
                                 std::optional<std::uint64_t> founding) {
   auto start = [members, founding](const Member& member) { return member.launch(members, founding); };
+  trusted_ = authorities();
+  distrusting_since_.reset();
   process_ = co_await on_disk(std::move(start));
   stage_ = stage;
   excused_at_ = loop_.now();
   connections_limited_ = restore_ended_ = false;
   next_tending_at_ = 0;
   halts_since_start_ = 0;
+}
+
+std::string Supervisor::authorities() const {
+  return options_.credentials ? options_.credentials->now()->authority : "";
+}
+
+// etcd reads its own certificate at each handshake, but its authorities only as it starts. A restart in place is safe,
+// as this life of the peer has written the disk. If the old authority was dropped at once, the first member to restart
+// is shut out and the others are never spare, so they do not wait for good.
+wire::Task<> Supervisor::restart_for_authorities() {
+  constexpr Nanos kLongestWait = 30 * kSecond;
+  if (!distrusting_since_) distrusting_since_ = loop_.now();
+  if (loop_.now() - *distrusting_since_ < kLongestWait && !co_await may_rest()) co_return;
+  const std::vector<wire::Address> fellows = fellow_voters();
+  if (leader_) {
+    const Gossip::Sighting sighting = co_await gossip_.probe(fellows);
+    if (sighting.in_quorum) co_await hand_over(*sighting.in_quorum, kRequestTimeout);
+  }
+  resting_until_ = loop_.now() + kPatience;
+  if (stage_ != Stage::voter || !restore_ended_) co_return;
+  const Turn turn(*this);
+  spdlog::info("ledger: the authorities have changed, so this member restarts");
+  co_await stop();
+  co_await launch(Stage::voter, roster().members, std::nullopt);
+  frontend_.attach();
 }
 
 wire::Task<> Supervisor::stop() {

@@ -6,7 +6,8 @@
 // - They have none. The first peer on the roster runs a round of recovery (recovery.hpp) when all members answer.
 //
 // It pauses, deposes, defragments or stops a voter only on the word of the others that they are a quorum without it.
-// The exceptions are a member whose database is damaged, and one of a ledger that should never have been founded.
+// The exceptions are a member whose database is damaged, and one of a ledger that should never have been founded,
+// and one that has long waited to be restarted for a new authority.
 #pragma once
 
 #include "ledger/coordinator.hpp"
@@ -59,7 +60,10 @@ class Supervisor {
   // In supervisor_tending.cpp.
   wire::Task<> tend();
   void limit_dead_connections();
+  wire::Task<bool> may_rest();
   wire::Task<> defragment(bool urgent);
+  std::string authorities() const;
+  wire::Task<> restart_for_authorities();
   wire::Task<> keep_checking_alive();
   wire::Task<> keep_inspecting();
   wire::Task<> hand_over_if_sluggish();
@@ -104,6 +108,8 @@ class Supervisor {
   Nanos learner_fed_at_ = 0;                         // when that last changed
   bool learner_starved_ = false;                     // it was stopped for that reason
   std::optional<Nanos> awaiting_learner_since_;
+  std::string trusted_;  // the authorities that `process_` was started with
+  std::optional<Nanos> distrusting_since_;
   bool leader_ = false;
   bool connections_limited_ = false;  // of `process_`
   bool restore_ended_ = false;        // since that started

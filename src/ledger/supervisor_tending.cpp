@@ -106,15 +106,24 @@ wire::Task<> Supervisor::tend() {
   }
   gossip_.adopt(survey.roster);
   co_await hand_over_if_sluggish();
+  if (trusted_ != authorities()) co_await restart_for_authorities();
 }
 
-// All members need it at about the same time. So each first says that it will rest, and gives way if another does too.
+// All members need to at about the same time. So each first says that it will rest, and gives way if another does too.
+wire::Task<bool> Supervisor::may_rest() {
+  if (!links_.spare()) co_return false;
+  resting_until_ = loop_.now() + kLongestRest;
+  co_await wire::sleep(loop_, kNewsTakes + static_cast<Nanos>(loop_.random() % kNewsTakes));
+  if (links_.spare()) co_return true;
+  resting_until_ = 0;
+  co_return false;
+}
+
 // A full ledger takes no writes anyway.
 wire::Task<> Supervisor::defragment(bool urgent) {
-  if (!urgent && !links_.spare()) co_return;
+  if (!urgent && !co_await may_rest()) co_return;
   resting_until_ = loop_.now() + kLongestRest;
-  if (!urgent) co_await wire::sleep(loop_, kNewsTakes + static_cast<Nanos>(loop_.random() % kNewsTakes));
-  if (urgent || links_.spare()) co_await office_.defragment();
+  co_await office_.defragment();
   resting_until_ = 0;
 }
 
@@ -169,7 +178,7 @@ wire::Task<> Supervisor::pause_for_election() {
 
 wire::Task<> Supervisor::hand_over(wire::Address heir, Nanos timeout) {
   next_handover_at_ = loop_.now() + kPatience;
-  spdlog::info("ledger: this member is slow, and asks {} to lead", heir);
+  spdlog::info("ledger: this member asks {} to lead", heir);
   auto move = [url = member_url(heir)](const EtcdClient& client) { client.move_leader(url); };
   try {
     co_await etcd_.run(timeout, std::move(move));

@@ -1,61 +1,162 @@
 #include "wire/credentials.hpp"
 
+#include <fcntl.h>
 #include <openssl/crypto.h>
 
+#include <algorithm>
+#include <array>
+#include <chrono>
 #include <cstdlib>
-#include <fstream>
+#include <mutex>
+#include <sstream>
 
-#include "base/error.hpp"
+#include "base/descriptor.hpp"
 #include "base/parse.hpp"
+#include "base/units.hpp"
+#include "wire/certificates.hpp"
+#include "wire/socket.hpp"
 
 namespace holdup::wire {
 namespace {
 
 namespace fs = std::filesystem;
+using Steady = std::chrono::steady_clock;
 
-constexpr std::size_t kMinTokenBytes = 16;
-constexpr std::size_t kMaxTokenBytes = 512;
+constexpr std::size_t kMinTokenBytes = 16, kMaxTokenBytes = 512;
+constexpr std::size_t kMaxSecretBytes = kMiB;
+constexpr std::chrono::seconds kReadAgainAfter{1};
 
-// Empty if there is no such file.
-fs::path readable(const fs::path& path) {
-  if (std::ifstream(path)) return fs::absolute(path);
-  if (errno == ENOENT) return {};
-  throw Error("cannot read " + path.string() + ": " + std::generic_category().message(errno));
-}
-
-std::string read_token(const fs::path& path) {
-  std::string token;
-  if (readable(path).empty()) return token;
-  std::ifstream(path) >> token;
-  token = std::string(without_mark(token));
-  if (token.find('\0') != token.npos) throw Error(path.string() + " is not UTF-8 text");
-  if (token.size() < kMinTokenBytes || token.size() > kMaxTokenBytes) {
-    throw Error(path.string() + " must hold a token of " + std::to_string(kMinTokenBytes) + " to " +
-                std::to_string(kMaxTokenBytes) + " characters");
+// Nothing if there is no such file.
+std::optional<std::string> read_secret(const fs::path& path) {
+  const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  if (!file && errno == ENOENT) return std::nullopt;
+  check_call(file.number(), "read " + path.string());
+  std::string text;
+  for (std::array<char, 4 * kKiB> part{}; text.size() <= kMaxSecretBytes;) {
+    const int size =
+        check_call(static_cast<int>(read(file.number(), part.data(), part.size())), "read " + path.string());
+    if (size == 0) return text;
+    text.append(part.data(), size);
   }
-  return token;
+  throw Error(path.string() + " is larger than 1 MiB");
 }
 
-}  // namespace
+Tokens read_tokens(const fs::path& path) {
+  const std::optional<std::string> text = read_secret(path);
+  if (!text) return {};
+  if (text->find('\0') != std::string::npos) throw Error(path.string() + " is not UTF-8 text");
+  Tokens tokens;
+  std::istringstream lines(*text);
+  for (std::string line, word; std::getline(lines, line);) {
+    if (std::istringstream(std::string(without_mark(line))) >> word && !word.starts_with('#')) tokens.push_back(word);
+  }
+  const auto is_sound = [](const std::string& token) {
+    return token.size() >= kMinTokenBytes && token.size() <= kMaxTokenBytes;
+  };
+  if (tokens.empty() || !std::ranges::all_of(tokens, is_sound)) {
+    throw Error(path.string() + " must hold a token of " + std::to_string(kMinTokenBytes) + " to " +
+                std::to_string(kMaxTokenBytes) + " characters on each line");
+  }
+  return tokens;
+}
 
-std::optional<Credentials> Credentials::load(const fs::path& directory) {
-  fs::path from = directory;
-  if (const char* variable = std::getenv("HOLDUP_CREDENTIALS"); from.empty() && variable != nullptr) from = variable;
-  if (from.empty()) return std::nullopt;
-
-  Credentials found{readable(from / "ca.pem"),         readable(from / "peer.pem"),
-                    readable(from / "peer.key"),       read_token(from / "source.token"),
-                    read_token(from / "reader.token"), read_token(from / "peer.token")};
-  if (found.authority.empty() || (found.source_token + found.reader_token + found.peer_token).empty()) {
+Secrets read_secrets(const fs::path& from) {
+  const auto text = [&](const char* name) { return read_secret(from / name).value_or(""); };
+  Secrets found{from,
+                text(Secrets::kAuthority),
+                text(Secrets::kCertificate),
+                text(Secrets::kKey),
+                read_tokens(from / "source.token"),
+                read_tokens(from / "reader.token"),
+                read_tokens(from / "peer.token")};
+  if (found.authority.empty() || (found.source.empty() && found.reader.empty() && found.peer.empty())) {
     throw Error(from.string() + " lacks ca.pem or a token: name the peer, job or reader directory that " +
                 "`holdup credentials` made");
   }
   return found;
 }
 
-bool token_matches(std::string_view token, std::string_view offered) {
-  return !token.empty() && token.size() == offered.size() &&
-         CRYPTO_memcmp(token.data(), offered.data(), token.size()) == 0;
+// Files are changed one at a time, and sometimes wrongly.
+void check_replacement(const Secrets& now, const Secrets& before) {
+  authorities_of(now);
+  if (before.certificate.empty()) return;
+  serving_tls(now);
+  validity_of(now);
+}
+
+}  // namespace
+
+struct Credentials::State {
+  const fs::path directory;
+  std::shared_ptr<const Secrets> secrets;
+  Steady::time_point due_at = Steady::time_point::max();
+  bool is_being_read = false;
+  std::string trouble;
+  std::mutex mutex;
+};
+
+Credentials::Credentials(Secrets secrets)
+    : state_(std::make_shared<State>(secrets.directory, std::make_shared<const Secrets>(secrets))) {}
+
+std::optional<Credentials> Credentials::load(const fs::path& directory) {
+  fs::path from = directory;
+  if (const char* variable = std::getenv("HOLDUP_CREDENTIALS"); from.empty() && variable != nullptr) from = variable;
+  if (from.empty()) return std::nullopt;
+  Secrets first = read_secrets(from);
+  first.directory = fs::absolute(from);
+  Credentials credentials(std::move(first));
+  credentials.state_->due_at = Steady::now() + kReadAgainAfter;
+  return credentials;
+}
+
+std::shared_ptr<const Secrets> Credentials::now() const {
+  std::unique_lock lock(state_->mutex);
+  if (Steady::now() >= state_->due_at) {
+    lock.unlock();
+    refresh();
+    lock.lock();
+  }
+  return state_->secrets;
+}
+
+void Credentials::refresh() const {
+  std::unique_lock lock(state_->mutex);
+  if (std::exchange(state_->is_being_read, true)) return;
+  std::shared_ptr<const Secrets> secrets = state_->secrets;
+  lock.unlock();
+  std::string trouble;
+  try {
+    if (Secrets found = read_secrets(state_->directory); found != *secrets) {
+      check_replacement(found, *secrets);
+      secrets = std::make_shared<const Secrets>(std::move(found));
+    }
+  } catch (const Error& error) {
+    trouble = error.what();
+  }
+  lock.lock();
+  state_->secrets = std::move(secrets);
+  state_->trouble = std::move(trouble);
+  state_->due_at = Steady::now() + kReadAgainAfter;
+  state_->is_being_read = false;
+}
+
+std::string Credentials::trouble() const {
+  const std::scoped_lock lock(state_->mutex);
+  return state_->trouble;
+}
+
+const fs::path& Credentials::directory() const { return state_->directory; }
+
+bool token_matches(const Tokens& tokens, std::string_view offered) {
+  return std::ranges::any_of(tokens, [offered](const std::string& token) {
+    return !token.empty() && token.size() == offered.size() &&
+           CRYPTO_memcmp(token.data(), offered.data(), token.size()) == 0;
+  });
+}
+
+std::string token_for(const Secrets& secrets, Tokens Secrets::*role) {
+  const Tokens& tokens = secrets.peer.empty() ? secrets.*role : secrets.peer;
+  return tokens.empty() ? "" : tokens.front();
 }
 
 }  // namespace holdup::wire

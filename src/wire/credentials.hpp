@@ -1,26 +1,56 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace holdup::wire {
 
-// The contents of a directory that `holdup credentials` made. A job's holds only the authority and the source token,
-// and a reader's only the authority and the reader token; what is not there is empty.
-struct Credentials {
-  std::filesystem::path authority;         // ca.pem
-  std::filesystem::path certificate, key;  // peer.pem, peer.key: good for serving and as a client's, so also for etcd
-  std::string source_token, reader_token, peer_token;  // source.token, reader.token, peer.token
+// The lines of a token's file. The first is presented, and all are accepted.
+using Tokens = std::vector<std::string>;
 
+// One reading of a directory that `holdup credentials` made. A job's holds only the authority and the source tokens,
+// and a reader's only the authority and the reader tokens; what is not there is empty.
+struct Secrets {
+  static constexpr const char *kAuthority = "ca.pem", *kCertificate = "peer.pem", *kKey = "peer.key";
+
+  std::filesystem::path directory;
+  std::string authority;         // one or more certificates
+  std::string certificate, key;  // good for serving and as a client's, so also for etcd
+  Tokens source, reader, peer;
+
+  bool operator==(const Secrets&) const = default;
+};
+
+// Such a directory, whose files may change at any time. Copies share one reading. Thread-safe.
+class Credentials {
+ public:
   // From `directory`, or if that is empty from $HOLDUP_CREDENTIALS. Nothing if neither is set. Throws Error.
   static std::optional<Credentials> load(const std::filesystem::path& directory);
+  // These never change.
+  explicit Credentials(Secrets secrets);
+
+  // The latest usable reading, which is the same object until the files change. If it is over a second old, this reads
+  // them again first. So a thread that must not wait for a disk relies on another to call `refresh` more often.
+  std::shared_ptr<const Secrets> now() const;
+  void refresh() const;
+  // Why the files cannot be used as they are, so that an earlier reading stands; or nothing.
+  std::string trouble() const;
+  const std::filesystem::path& directory() const;
+
+ private:
+  struct State;
+  std::shared_ptr<State> state_;
 };
 
 inline constexpr const char* kWrongToken = "the token is not this cluster's, for a job or a peer";
 
-// Compares in constant time. An empty `token` matches nothing.
-bool token_matches(std::string_view token, std::string_view offered);
+// Compares in constant time. An empty token matches nothing.
+bool token_matches(const Tokens& tokens, std::string_view offered);
+// The token that a holder of these secrets presents for `role`: a peer's own if it has that. It may be empty.
+std::string token_for(const Secrets& secrets, Tokens Secrets::*role);
 
 }  // namespace holdup::wire

@@ -52,6 +52,7 @@ class Dialer::Line final : public Connection {
 
   // A look-up is never abandoned, so a slow resolver costs one thread for each address, and still gets through.
   void dial() try {
+    dialer_.follow_credentials();
     send(kGreetingId,
          {kGreetingType, dialer_.token_, {Blob(address_), Blob(dialer_.protocol_), Blob(dialer_.introduction)}});
     const Endpoint target = endpoint(address_);
@@ -218,10 +219,18 @@ class Dialer::Line final : public Connection {
 };
 
 Dialer::Dialer(EventLoop& loop, const std::optional<Credentials>& credentials, Role role)
-    : loop_(loop), protocol_(role == Role::peer ? kProtocol : kJobsProtocol) {
-  if (!credentials) return;
-  tls_.emplace(calling_tls(*credentials));
-  token_ = credentials->peer_token.empty() ? credentials->source_token : credentials->peer_token;
+    : loop_(loop), protocol_(role == Role::peer ? kProtocol : kJobsProtocol), credentials_(credentials) {
+  follow_credentials();
+}
+
+// Only a new connection needs them, so a job that stays connected never reads its files again.
+void Dialer::follow_credentials() {
+  const std::shared_ptr<const Secrets> now = credentials_ ? credentials_->now() : nullptr;
+  if (now == secrets_) return;
+  tls_ = calling_tls(*now);
+  ticket_ = nullptr;
+  token_ = token_for(*now, &Secrets::source);
+  secrets_ = now;
 }
 
 void Dialer::call(const Address& to, Frame request, Nanos timeout, Network::Respond respond) {

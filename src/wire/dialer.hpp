@@ -30,11 +30,14 @@ class Dialer {
     Nanos pause = 0, until = 0;
   };
 
+  void follow_credentials();
   void fail(const Address& to, Network::Respond respond, const std::string& reason);
   void note_rebuff(const Address& from, std::string reason, Nanos longest_pause);
 
   EventLoop& loop_;
   std::string protocol_;
+  std::optional<Credentials> credentials_;
+  std::shared_ptr<const Secrets> secrets_;  // from which the next three come
   std::optional<asio::ssl::context> tls_;
   TlsStream::Ticket ticket_;  // from one peer, and good at all
   std::string token_;

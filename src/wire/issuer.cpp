@@ -5,18 +5,17 @@
 #include <openssl/x509v3.h>
 
 #include <array>
+#include <set>
 
 #include "base/error.hpp"
 #include "wire/address.hpp"
+#include "wire/certificates.hpp"
 
 namespace holdup::wire {
 namespace {
 
 constexpr std::size_t kTokenBytes = 32;
 constexpr int kSerialBits = 127;
-
-template <class T>
-using Owned = std::unique_ptr<T, void (*)(T*)>;
 
 template <class Result>
 Result checked(Result result) {
@@ -63,6 +62,12 @@ std::string pem(Write write, Arguments... arguments) {
   return {text, static_cast<std::size_t>(size)};
 }
 
+std::string pem_of(const Identity& identity) { return pem(PEM_write_bio_X509, identity.certificate.get()); }
+
+std::string key_of(const Identity& identity) {
+  return pem(PEM_write_bio_PrivateKey, identity.key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+}
+
 std::string new_token() {
   std::array<unsigned char, kTokenBytes> bytes{};
   checked(RAND_bytes(bytes.data(), bytes.size()) == 1);
@@ -86,44 +91,39 @@ std::string alternative_name(const std::string& given) {
 
 }  // namespace
 
-std::map<std::string, std::string> issue_credentials(const std::vector<std::string>& hosts) {
+CredentialFiles issue_tokens() {
+  return {{"source.token", new_token()}, {"reader.token", new_token()}, {"peer.token", new_token()}};
+}
+
+CredentialFiles issue_certificate(const CredentialFiles& authority, const std::vector<std::string>& hosts) {
   std::string names = "DNS:localhost,IP:127.0.0.1,IP:::1";
-  for (const std::string& host : hosts) names.append(",").append(alternative_name(host));
-  const Identity authority;
+  std::set<std::string> listed{"DNS:localhost", "IP:127.0.0.1", "IP:::1"};
+  for (const std::string& host : hosts) {
+    if (const std::string name = alternative_name(host); listed.insert(name).second) names.append(",").append(name);
+  }
+  const Identity issuer{read_key(authority.at("ca.key"), "ca.key"),
+                        std::move(read_certificates(authority.at("ca.pem"), "ca.pem").front())};
   const Identity peer;
-  certify(authority, "holdup authority", authority,
-          {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
-           {NID_key_usage, "critical,keyCertSign"},
-           {NID_subject_key_identifier, "hash"}});
-  certify(peer, "holdup peer", authority,
+  certify(peer, "holdup peer", issuer,
           {{NID_basic_constraints, "critical,CA:FALSE"},
            {NID_key_usage, "critical,digitalSignature"},
            {NID_ext_key_usage, "serverAuth,clientAuth"},
            {NID_subject_key_identifier, "hash"},
            {NID_authority_key_identifier, "keyid"},
            {NID_subject_alt_name, names}});
-  return {{"ca.pem", pem(PEM_write_bio_X509, authority.certificate.get())},
-          {"peer.pem", pem(PEM_write_bio_X509, peer.certificate.get())},
-          {"peer.key", pem(PEM_write_bio_PrivateKey, peer.key.get(), nullptr, nullptr, 0, nullptr, nullptr)},
-          {"source.token", new_token()},
-          {"reader.token", new_token()},
-          {"peer.token", new_token()}};
+  return {{"peer.pem", pem_of(peer)}, {"peer.key", key_of(peer)}};
 }
 
-bool certificate_names(X509& certificate, const std::string& host) {
-  if (is_ip_address(host)) return X509_check_ip_asc(&certificate, host.c_str(), 0) == 1;
-  const auto has = [&](const std::string& name) {
-    return X509_check_host(&certificate, name.data(), name.size(), X509_CHECK_FLAG_NO_WILDCARDS, nullptr) == 1;
-  };
-  const std::string name = host.ends_with('.') ? host.substr(0, host.size() - 1) : host;
-  return has(host) || has(name) || has(std::string(name).replace(0, name.find('.'), 1, '*'));
-}
-
-bool certificate_names(const std::filesystem::path& file, const std::string& host) {
-  const Owned<BIO> input(BIO_new_file(file.c_str(), "r"), BIO_free_all);
-  const Owned<X509> certificate(input ? PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr) : nullptr, X509_free);
-  if (!certificate) throw Error("cannot read a certificate from " + file.string());
-  return certificate_names(*certificate, host);
+CredentialFiles issue_credentials(const std::vector<std::string>& hosts) {
+  const Identity authority;
+  certify(authority, kAuthorityName, authority,
+          {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
+           {NID_key_usage, "critical,keyCertSign"},
+           {NID_subject_key_identifier, "hash"}});
+  CredentialFiles files{{"ca.pem", pem_of(authority)}, {"ca.key", key_of(authority)}};
+  files.merge(issue_certificate(files, hosts));
+  files.merge(issue_tokens());
+  return files;
 }
 
 }  // namespace holdup::wire

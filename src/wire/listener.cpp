@@ -57,6 +57,13 @@ class Listener::Session final : public Connection {
   void sweep() {
     if (greeted() && !mid_read() && !mid_write()) stalled_sweeps_ = 0;
     if (++stalled_sweeps_ > kMaxStalledSweeps) drop();
+    if (revoked_at_ && listener_.loop_.now() - *revoked_at_ >= listener_.revoke_after_) close("");
+  }
+
+  void check_token() {
+    const Secrets& secrets = *listener_.secrets_;
+    const bool stands = token_matches(secrets.peer, token_) || token_matches(secrets.source, token_);
+    revoked_at_ = stands || !greeted() ? std::nullopt : std::optional(revoked_at_.value_or(listener_.loop_.now()));
   }
 
  private:
@@ -109,9 +116,9 @@ class Listener::Session final : public Connection {
   }
 
   void greet(const Frame& greeting) {
-    const std::string& token = greeting.head;
-    if (const auto& known = listener_.credentials_; known && !token_matches(known->peer_token, token)) {
-      if (!token_matches(known->source_token, token)) {
+    token_ = greeting.head;
+    if (const auto& known = listener_.secrets_; known && !token_matches(known->peer, token_)) {
+      if (!token_matches(known->source, token_)) {
         listener_.note_bad_credential(host_, "its token is not this cluster's");
         listener_.note_refused_job(host_, "its token is not this cluster's", greeting);
         throw Error(kWrongToken);
@@ -189,7 +196,8 @@ class Listener::Session final : public Connection {
   }
 
   Listener& listener_;
-  std::string host_;
+  std::string host_, token_;
+  std::optional<Nanos> revoked_at_;
   Address dialled_;
   Role role_ = Role::peer;  // has no effect until greeted
   Charge arriving_;
@@ -198,18 +206,18 @@ class Listener::Session final : public Connection {
 };
 
 Listener::Listener(EventLoop& loop, Address self, const Endpoint& local, std::optional<Credentials> credentials,
-                   const Network::Handler& handler, const MemoryBudget& memory)
+                   const Network::Handler& handler, const MemoryBudget& memory, Nanos revoke_after)
     : loop_(loop),
       self_(std::move(self)),
       credentials_(std::move(credentials)),
       handler_(handler),
       acceptor_(loop.io()),
       memory_(memory),
-      max_sessions_(session_limit(memory.connections)) {
+      max_sessions_(session_limit(memory.connections)),
+      revoke_after_(revoke_after) {
   const Tcp::endpoint bound = resolve(local).front();
-  if (credentials_) {
-    tls_.emplace(serving_tls(*credentials_));
-  } else if (!bound.address().is_loopback()) {
+  follow_credentials();
+  if (!credentials_ && !bound.address().is_loopback()) {
     throw Error("beyond loopback a peer needs credentials; make them with `holdup credentials`");
   }
   acceptor_ = open_acceptor(loop.io(), bound);
@@ -217,8 +225,17 @@ Listener::Listener(EventLoop& loop, Address self, const Endpoint& local, std::op
   sweep();
 }
 
+void Listener::follow_credentials() {
+  const std::shared_ptr<const Secrets> now = credentials_ ? credentials_->now() : nullptr;
+  if (now == secrets_) return;
+  tls_ = serving_tls(*now);
+  secrets_ = now;
+  for (const auto& session : sessions_) session->check_token();
+}
+
 void Listener::accept() {
   try {
+    follow_credentials();
     while (auto socket = accept_socket(acceptor_)) {
       if (sessions_.size() >= max_sessions_) {
         ++refusals_.connections;
@@ -260,6 +277,7 @@ void Listener::note_refused_job(const std::string& host, const std::string& reas
 }
 
 void Listener::sweep() {
+  follow_credentials();
   for (const auto& session : std::vector(sessions_.begin(), sessions_.end())) session->sweep();
   loop_.after(kSecond, [this] { sweep(); });
 }

@@ -20,7 +20,7 @@ class Listener {
  public:
   // `handler` must outlive the listener. Throws as Runtime::listen does.
   Listener(EventLoop& loop, Address self, const Endpoint& local, std::optional<Credentials> credentials,
-           const Network::Handler& handler, const MemoryBudget& memory);
+           const Network::Handler& handler, const MemoryBudget& memory, Nanos revoke_after);
 
   Runtime::Refusals refusals() const { return refusals_; }
 
@@ -29,6 +29,7 @@ class Listener {
 
   void accept();
   void sweep();
+  void follow_credentials();
   void note_bad_credential(const std::string& host, const std::string& reason);
   void note_stranger(const std::string& host, const std::string& reason);
   void note_refused_job(const std::string& host, const std::string& reason, const Frame& greeting);
@@ -37,10 +38,12 @@ class Listener {
   Address self_;
   std::optional<Credentials> credentials_;
   const Network::Handler& handler_;
+  std::shared_ptr<const Secrets> secrets_;  // from which the next comes
   std::optional<asio::ssl::context> tls_;
   Tcp::acceptor acceptor_;
   MemoryBudget memory_;
   std::size_t max_sessions_;
+  Nanos revoke_after_;
   std::set<std::shared_ptr<Session>> sessions_;
   std::size_t source_pool_bytes_ = 0, peer_pool_bytes_ = 0;
   Runtime::Refusals refusals_;

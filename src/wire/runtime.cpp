@@ -49,11 +49,12 @@ Runtime::~Runtime() = default;
 Loop& Runtime::loop() { return impl_->loop; }
 Network& Runtime::network() { return *impl_; }
 
-void Runtime::listen(const Address& address, const std::string& bind_host, const MemoryBudget& memory) {
+void Runtime::listen(const Address& address, const std::string& bind_host, const MemoryBudget& memory,
+                     Nanos revoke_after) {
   Endpoint local = endpoint(address);
   if (!bind_host.empty()) local.host = bind_host;
   try {
-    impl_->listener.emplace(impl_->loop, address, local, impl_->credentials, impl_->handler, memory);
+    impl_->listener.emplace(impl_->loop, address, local, impl_->credentials, impl_->handler, memory, revoke_after);
   } catch (const std::runtime_error& error) {
     throw Error("cannot listen on " + local.host + ":" + std::to_string(local.port) + ": " + error.what());
   }

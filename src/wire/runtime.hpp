@@ -38,7 +38,9 @@ class Runtime {
 
   // Throws Error if the port is taken, or if the address is beyond loopback and there are no credentials.
   // Binds to `bind_host` if one is given. Calls to `address` stay in the process.
-  void listen(const Address& address, const std::string& bind_host = "", const MemoryBudget& memory = {});
+  // A connection outlasts its token by `revoke_after`, since new files reach different machines at different times.
+  void listen(const Address& address, const std::string& bind_host = "", const MemoryBudget& memory = {},
+              Nanos revoke_after = 300 * kSecond);
   Refusals refusals() const;  // on the loop's thread
   // On the loop's thread, or before `run`. `tell` is called each time that a peer and this caller disagree on
   // credentials.

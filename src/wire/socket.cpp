@@ -4,11 +4,10 @@
 
 #include <algorithm>
 #include <asio/io_context.hpp>
-#include <fstream>
 
 #include "base/error.hpp"
-#include "base/parse.hpp"
 #include "base/standard_streams.hpp"
+#include "wire/certificates.hpp"
 #include "wire/handshakes.hpp"
 
 namespace holdup::wire {
@@ -46,10 +45,6 @@ asio::ssl::context new_tls() {
   return tls;
 }
 
-void check_loaded(std::error_code error, const std::filesystem::path& file) {
-  if (error) throw Error("cannot use " + file.string() + ": " + error.message());
-}
-
 }  // namespace
 
 std::vector<Tcp::endpoint> resolve(const Endpoint& endpoint) {
@@ -80,34 +75,20 @@ std::optional<Tcp::socket> accept_socket(Tcp::acceptor& acceptor) {
   return Tcp::socket(acceptor.get_executor(), acceptor.local_endpoint().protocol(), tuned(checked(descriptor)));
 }
 
-asio::ssl::context calling_tls(const Credentials& credentials) {
+asio::ssl::context calling_tls(const Secrets& secrets) {
   asio::ssl::context tls = new_tls();
-  std::error_code error;
-  tls.load_verify_file(credentials.authority, error);
-  check_loaded(error, credentials.authority);
+  trust(*SSL_CTX_get_cert_store(tls.native_handle()), secrets);
   tls.set_verify_mode(asio::ssl::verify_peer);
   return tls;
 }
 
-asio::ssl::context serving_tls(const Credentials& credentials) {
-  if (credentials.certificate.empty() || credentials.key.empty() || credentials.peer_token.empty()) {
-    throw Error("these credentials are not a peer's: they lack peer.pem, peer.key or peer.token");
-  }
-  // OpenSSL would put up with both, but the peer's etcd reads the same files, and finds nothing in them.
-  for (const std::filesystem::path& path : {credentials.authority, credentials.certificate, credentials.key}) {
-    std::string text;
-    std::getline(std::ifstream(path) >> std::ws, text, '\0');
-    if (text != without_mark(text)) throw Error(path.string() + " begins with a byte-order mark; save it without one");
-    if (text.find("\r\r") != std::string::npos) {
-      throw Error(path.string() + " has lines that end in two carriage returns; save it with plain line ends");
-    }
-  }
+asio::ssl::context serving_tls(const Secrets& secrets) {
+  check_peer_files(secrets);
   asio::ssl::context tls = new_tls();
   std::error_code error;
-  tls.use_certificate_chain_file(credentials.certificate, error);
-  check_loaded(error, credentials.certificate);
-  tls.use_private_key_file(credentials.key, asio::ssl::context::pem, error);
-  check_loaded(error, credentials.key);
+  tls.use_certificate_chain(asio::buffer(secrets.certificate), error);
+  if (!error) tls.use_private_key(asio::buffer(secrets.key), asio::ssl::context::pem, error);
+  if (error) throw Error("cannot use " + (secrets.directory / Secrets::kCertificate).string() + ": " + error.message());
   share_tickets(tls.native_handle());
   return tls;
 }

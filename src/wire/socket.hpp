@@ -25,7 +25,7 @@ std::optional<Tcp::socket> accept_socket(Tcp::acceptor& acceptor);
 
 // TLS 1.3 alone. A caller accepts any name that the cluster's authority has signed, since peers move, and the
 // authority signs nothing but peers.
-asio::ssl::context calling_tls(const Credentials& credentials);
-asio::ssl::context serving_tls(const Credentials& credentials);
+asio::ssl::context calling_tls(const Secrets& secrets);
+asio::ssl::context serving_tls(const Secrets& secrets);
 
 }  // namespace holdup::wire

@@ -53,7 +53,7 @@ TEST(Guard, AnotherSiteMayOnlyLinkToIt) {
 }
 
 TEST(Guard, EachTokenOpensOnlyItsOwnDoor) {
-  Guard guard(wire::Credentials{.source_token = "source", .reader_token = "reader", .peer_token = "peer"}, "");
+  Guard guard(wire::Credentials({.source{"source"}, .reader{"reader"}, .peer{"peer"}}), "");
   const auto bearing = [&](const std::string& token, Role role) {
     return outcome(guard, get({{"authorization", "Bearer " + token}}), role);
   };

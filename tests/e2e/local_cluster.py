@@ -114,10 +114,12 @@ class Peer:
         self.pid: int | None = entry["pid"]
         self.restarted: subprocess.Popen[bytes] | None = None
         context = ssl.create_default_context(cafile=credentials / "ca.pem") if credentials else None
+        if context:
+            context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
         self._opener = urllib.request.build_opener(
             urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
         )
-        token = (credentials / "reader.token").read_text().strip() if credentials else ""
+        token = (credentials / "reader.token").read_text().split()[0] if credentials else ""
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
 
     def get(self, path: str, headers: Mapping[str, str] | None = None, timeout_s: float = 10) -> Reply:

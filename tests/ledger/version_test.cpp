@@ -39,7 +39,7 @@ TEST_F(Versions, AMemberDoesNotStartWithOneThatCannotTrimAFullLedger) {
 TEST_F(Versions, EachGetsTheFlagsThatItHas) {
   const auto flags = [&](const std::string& version) {
     ServiceOptions options = claiming(0, version);
-    options.credentials = wire::Credentials{.authority = "ca.pem", .certificate = "peer.pem", .key = "peer.key"};
+    options.credentials = wire::Credentials({.directory = "credentials"});
     const auto process = Member(options).launch(options.founders, std::nullopt);
     EXPECT_TRUE(eventually([&] { return process->exit().has_value(); }));
     return process->exit().value().first_lines;

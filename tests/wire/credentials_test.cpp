@@ -5,6 +5,7 @@
 #include <random>
 
 #include "base/error.hpp"
+#include "wire/certificates.hpp"
 #include "wire/harness.hpp"
 #include "wire/issuer.hpp"
 
@@ -21,14 +22,13 @@ void tell_role(Role caller, Frame request, const Network::Respond& respond) {
 }
 
 TEST(Certificate, NamesItsHostsAndOneLabelBeforeAWildcardsDomain) {
-  const holdup::test::ScratchDirectory directory;
-  const std::filesystem::path file = directory.path() / "peer.pem";
-  std::ofstream(file) << issue_credentials({"a.test", "*.example", "10.0.0.1", "fd00::a", "x_1"}).at("peer.pem");
+  const CredentialFiles files = issue_credentials({"a.test", "*.example", "10.0.0.1", "fd00::a", "x_1"});
+  const Owned<X509> own = std::move(read_certificates(files.at("peer.pem"), "").front());
   for (const char* host : {"a.test", "A.Test", "b.example", "10.0.0.1", "fd00:0::a", "x_1", "localhost"}) {
-    EXPECT_TRUE(certificate_names(file, host)) << host;
+    EXPECT_TRUE(certificate_names(*own, host)) << host;
   }
   for (const char* host : {"a", "b.test", "example", "a.b.example", "10.0.0.2", "fd00::b"}) {
-    EXPECT_FALSE(certificate_names(file, host)) << host;
+    EXPECT_FALSE(certificate_names(*own, host)) << host;
   }
 }
 
@@ -49,8 +49,7 @@ class Tls : public testing::Test {
 };
 
 TEST_F(Tls, TheTokenGivesTheRole) {
-  Credentials job = ours.load();
-  job.peer_token.clear();
+  const Credentials job = ours.with_tokens(ours.secrets().source);
   EXPECT_EQ(Process(nullptr, job).call(server.address, kWhoAmI).head, "source");
   EXPECT_EQ(Process(nullptr, ours.load()).call(server.address, kWhoAmI).head, "peer");
 }
@@ -109,18 +108,18 @@ TEST_F(Tls, FailsAtOnceWhenThePeerHasGoneAndReconnectsAfter) {
 }
 
 TEST_F(Tls, RefusesAWrongOrMissingToken) {
-  for (const std::string& token : {theirs.load().peer_token, ours.load().reader_token, std::string()}) {
-    const Credentials wrong{.authority = ours.load().authority, .source_token = token};
+  for (const Tokens& tokens : {theirs.secrets().peer, ours.secrets().reader, Tokens()}) {
+    const Credentials wrong = ours.with_tokens(tokens);
     EXPECT_THAT(Process(nullptr, wrong).call(server.address, kWhoAmI).head, HasSubstr("token is not this cluster's"));
   }
 }
 
 TEST_F(Tls, ARefusedCallerSparesThePeerAndStillComesBack) {
-  Credentials strict = ours.load();
-  strict.source_token = theirs.load().source_token;
+  Secrets strict = ours.secrets();
+  strict.source = theirs.secrets().source;
   const Address address = free_address();
-  std::optional<Process> peer(std::in_place, tell_role, strict, address);
-  Process job(nullptr, Credentials{.authority = ours.load().authority, .source_token = ours.load().source_token});
+  std::optional<Process> peer(std::in_place, tell_role, Credentials(strict), address);
+  Process job(nullptr, ours.with_tokens(ours.secrets().source));
   for (int call = 0; call < 500; ++call) {
     ASSERT_THAT(job.call(address, kWhoAmI).head, HasSubstr("token is not this cluster's"));
   }
@@ -160,7 +159,7 @@ TEST_F(Tls, BothSidesLearnWhyACallerWasRefused) {
     }
     return refusals().strangers.back().host + ": " + refusals().strangers.back().reason;
   };
-  const Credentials wrong{.authority = ours.load().authority, .source_token = theirs.load().source_token};
+  const Credentials wrong = ours.with_tokens(theirs.secrets().source);
   EXPECT_EQ(refusal(server, wrong), "127.0.0.1: its token is not this cluster's");
   EXPECT_EQ(refusal(server, theirs.load()), "127.0.0.1: it does not trust this cluster's certificate");
   EXPECT_EQ(refusal(server, std::nullopt), "127.0.0.1: it has no credentials");
@@ -169,11 +168,11 @@ TEST_F(Tls, BothSidesLearnWhyACallerWasRefused) {
 
 TEST(Credentials, TokensMayBeSavedWithAnyLineEnding) {
   const IssuedCredentials issued;
-  const std::string token = issued.load().source_token;
+  const std::string token = issued.secrets().source.at(0);
   std::ofstream(issued.directory / "source.token") << token << "\r\n\r\n";
-  EXPECT_EQ(issued.load().source_token, token);
+  EXPECT_EQ(issued.secrets().source, Tokens{token});
   std::ofstream(issued.directory / "source.token") << "\xEF\xBB\xBF" << token;
-  EXPECT_EQ(issued.load().source_token, token);
+  EXPECT_EQ(issued.secrets().source, Tokens{token});
 }
 
 TEST(Credentials, APeerRefusesAFileThatItsLedgerMemberCouldNotRead) {

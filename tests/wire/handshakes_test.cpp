@@ -14,7 +14,7 @@ class Handshakes : public testing::Test {
  protected:
   // The group that a caller agrees on with a peer, if its machine allows these.
   std::string group_among(const char* allowed) {
-    asio::ssl::context calling = calling_tls(ours.load()), serving = serving_tls(ours.load());
+    asio::ssl::context calling = calling_tls(ours.secrets()), serving = serving_tls(ours.secrets());
     SSL_CTX_set1_groups_list(serving.native_handle(), "X25519:P-256:P-384");
     SSL_CTX_set1_groups_list(calling.native_handle(), allowed);
     prefer_cheap_curve(calling.native_handle());
@@ -34,7 +34,7 @@ class Handshakes : public testing::Test {
   // Calls a new peer with these credentials, and keeps its ticket. Nothing if the handshake fails.
   std::optional<bool> resumes_with(const IssuedCredentials& credentials) {
     asio::io_context io;
-    asio::ssl::context calling = calling_tls(ours.load()), serving = serving_tls(credentials.load());
+    asio::ssl::context calling = calling_tls(ours.secrets()), serving = serving_tls(credentials.secrets());
     Tcp::acceptor acceptor(io, {asio::ip::address_v4::loopback(), 0});
     Tcp::socket near(io);
     near.connect(acceptor.local_endpoint());

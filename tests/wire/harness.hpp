@@ -73,6 +73,11 @@ struct IssuedCredentials {
     for (const auto& [name, contents] : issue_credentials({})) std::ofstream(directory / name) << contents;
   }
   Credentials load() const { return *Credentials::load(directory); }
+  Secrets secrets() const { return *load().now(); }
+  // A job's, with any token.
+  Credentials with_tokens(Tokens tokens) const {
+    return Credentials({.authority = secrets().authority, .source = std::move(tokens)});
+  }
 
   holdup::test::ScratchDirectory scratch;
   std::filesystem::path directory = scratch.path();

@@ -75,8 +75,7 @@ std::optional<wire::Credentials> credentials_of(const holdup_options& options) {
 Account settings_of(const holdup_options& options, const std::optional<wire::Credentials>& credentials) {
   Account settings{options.job};
   for (const wire::Address& peer : wire::cluster_addresses(text(options.cluster))) settings.cluster += peer + ' ';
-  std::error_code ignored;
-  if (credentials) settings.credentials = absolute(credentials->authority, ignored).parent_path();
+  if (credentials) settings.credentials = credentials->directory();
   return settings;
 }
 
