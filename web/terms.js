@@ -12,6 +12,7 @@ export const TERMS = new Map(Object.entries({
   "Operators": "the steps of the job’s program; several workers may run each",
   "standing": "it has been so since the job began, so it is no new fault",
   "not confirmed": "this is a lead: it stands out, but the job has not measurably lost time to it",
+  "Suspects": "the places that have changed, the likeliest first; they are no alarm and no reason to restart",
   "Excess": "the part of the job’s time that this took beyond what was expected",
   "Busy": "the part of the time in which it worked, and did not wait",
   "If fixed": "what the job’s throughput would probably become",

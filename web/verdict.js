@@ -7,6 +7,7 @@ import {partLink} from "./lookup.js";
 import {ignoredSettings, objectiveFacts, unmetObjectives} from "./objectives.js";
 import {linkToPart} from "./place.js";
 import {rowOf} from "./rows.js";
+import {suspectsTable} from "./suspects.js";
 import {
   KINDS, capital, count, duration, isFinding, isHarmed, partLost, percent, plural, qualifier, someOf, times, toneOf,
   workerName,
@@ -193,6 +194,7 @@ export function verdictCard({report, live}, when, warning) {
     all.length > 1 && findingsTable("Culprits", all),
     factList([...healthFacts(report), ...remedyFacts(verdict)]), factList(facts(report, when, live)),
     factList(objectiveFacts(report)),
+    suspectsTable(report),
     verdict.notes && verdict.notes.length > 0 && findingsTable("Notes: these do little harm", verdict.notes),
   ], chain(report));
 }

@@ -51,6 +51,18 @@ std::string fault_in_advice(const Report& finding, const Report& findings) {
   return std::ranges::any_of(findings, is_left_alone) ? "leaves a culprit alone" : "";
 }
 
+// A suspect may say more closely where the fault is, but not that it is elsewhere.
+bool suspects_another_place(const Report& report) {
+  const Report& verdict = report.at("verdict");
+  if (!verdict.value("confirmed", false) || !report.contains("suspects")) return false;
+  const Report first = report["suspects"].empty() ? Report::object() : report["suspects"][0];
+  return std::ranges::any_of(
+      std::array{"worker", "process", "host", "op", "dependency", "from", "to", "from_host", "to_host"},
+      [&](const char* field) {
+        return verdict.contains(field) && verdict[field] != "" && verdict[field] != first.value(field, Report());
+      });
+}
+
 }  // namespace
 
 bool Proofreader::backlog_grows(const Report& report) {
@@ -72,6 +84,7 @@ std::string Proofreader::read(const Report& report) {
   };
   const bool falls_behind = backlog_grows(report);
   if (says(verdict, {"could not judge"})) return "the judge failed";
+  if (suspects_another_place(report)) return beside("a first suspect in another place");
   const bool all_clear = says(verdict, {"nothing to fix", "keeps up", "holds the job up"});
   if ((state == "stopped" || says(verdict, {"The job has made no progress"})) &&
       health.value("throughput", 0.0) >= kUsualThroughput)

@@ -13,6 +13,7 @@ struct Verdict {
   std::string text, contradiction;
   std::string health, incident, cause;  // empty if the report has none
   bool standing = false, restart_helps = false, confirmed = false;
+  std::vector<Answer> suspects;  // their `kind` is their text
 };
 
 // A line for each report that contradicts itself.

@@ -33,12 +33,19 @@ nlohmann::json in_own_numbers(const Trial& trial, nlohmann::json verdict) {
   return verdict;
 }
 
+Answer answer_in(const nlohmann::json& given) {
+  Answer answer;
+  for (const char* field : kTextFields) answer[field] = given.value(field, "");
+  for (const char* field : kNumberFields) answer[field] = given.contains(field) ? given[field].dump() : "";
+  answer["cycle"] = fmt::format("{}", fmt::join(given.value("cycle", std::set<WorkerId>()), ","));
+  return answer;
+}
+
 Verdict read_verdict(const Trial& trial, const nlohmann::json& report) {
   const nlohmann::json given = in_own_numbers(trial, report.at("verdict"));
-  Verdict verdict{.complete = report.at("complete"), .text = given.value("text", "")};
-  for (const char* field : kTextFields) verdict.answer[field] = given.value(field, "");
-  for (const char* field : kNumberFields) verdict.answer[field] = given.contains(field) ? given[field].dump() : "";
-  verdict.answer["cycle"] = fmt::format("{}", fmt::join(given.value("cycle", std::set<WorkerId>()), ","));
+  Verdict verdict{.answer = answer_in(given), .complete = report.at("complete"), .text = given.value("text", "")};
+  for (const nlohmann::json& suspect : report.value("suspects", nlohmann::json::array()))
+    verdict.suspects.emplace_back(answer_in(in_own_numbers(trial, suspect)))["kind"] = suspect.at("text");
   verdict.gain = given.value("gain", 1.0);
   if (report.contains("health")) verdict.health = report["health"].at("state");
   if (given.contains("incident")) verdict.incident = given["incident"].dump();

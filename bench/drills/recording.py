@@ -25,6 +25,7 @@ from marks import BUNDLE
 LONGEST_START_S, LONGEST_RECOVERY_S = 180, 120
 LASTING_S = 75  # the ten seconds allowed for an answer, the minute before a page, and some slack
 LEAST_STEPS = 6  # in a fault
+EARLY_FROM_S, EARLY_POLL_S = 0.3, 0.1
 TAIL_S = 10  # after the last fault, in which a restart may still be wrongly advised
 
 
@@ -46,7 +47,8 @@ class Observer:
         self.delays_s: dict[int, float] = {}  # from each window's end
         self.harmed_seconds: dict[int, float] = {}  # once that window was the latest
         self.steal: dict[int, float] = {}
-        for work in (self._follow, self._sample):
+        self.early: dict[int, Json] = {}  # the first early answer of each window: its delay and its first suspect
+        for work in (self._follow, self._sample, self._ask_early):
             threading.Thread(target=work, daemon=True).start()
 
     def _follow(self) -> None:
@@ -56,6 +58,22 @@ class Observer:
             report = json.loads(line)
             self.delays_s[report["window"]] = round(time.time() - report["window"] - 1, 3)
             self.reports.append(report)
+
+    def _ask_early(self) -> None:
+        """As `why` does, but only while a report is late."""
+        peer = self._launch.lab.peers[0]
+        while True:
+            time.sleep(EARLY_POLL_S)
+            last = self.reports[-1]["window"] if self.reports else math.inf
+            if time.time() - last - 2 < EARLY_FROM_S:
+                continue
+            reply = peer.get(f"/api/v1/jobs/{self._launch.job}/early?after={last}")
+            if reply.status == 200 and reply.body:
+                answer = json.loads(reply.body)
+                delay_s = round(time.time() - answer["window"] - 1, 3)
+                self.early.setdefault(
+                    answer["window"], {"delay_s": delay_s, "suspects": answer.get("suspects", [])[:1]}
+                )
 
     def _sample(self) -> None:
         lab = self._launch.lab
@@ -165,6 +183,7 @@ class Recording:
         live = {
             "delay_s": [observer.delays_s.get(window) for window in range(first, end)],
             "harmed_seconds": [observer.harmed_seconds.get(window) for window in range(first, end)],
+            "early": dict(observer.early),
         }
         known = self._known | {"to_ns": end * SECOND_NS, "live": live}
         self._write(losses.completed(known, self._counters, dict(observer.steal)))

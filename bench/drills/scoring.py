@@ -7,7 +7,7 @@ import json
 import math
 import statistics
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -85,6 +85,7 @@ class Grader:
         self._truth, self._reports = truth, reports
         first = truth["from_ns"] // SECOND_NS
         self._delays = {w: delay for w, delay in enumerate(truth["live"]["delay_s"], first) if delay is not None}
+        self._early = {int(window): answer for window, answer in truth["live"].get("early", {}).items()}
         clock = [(w, value) for w, value in enumerate(truth["live"]["harmed_seconds"], first) if value is not None]
         # What the alert's clock gained with each window, which is negative where a spell of harm ended.
         self._ticks = {w: value - before for (_, before), (w, value) in itertools.pairwise([(first, 0), *clock])}
@@ -115,11 +116,26 @@ class Grader:
                 spells[-1] += tick
         return sum(seconds >= PAGE_S for seconds in spells)
 
-    def _for_good_s(self, fault: Json, is_right: Callable[[Json], bool]) -> float:
+    def _named_s(self, fault: Json) -> float:
         start, end = span(fault)
         backwards = reversed(range(math.floor(start), math.floor(end)))
-        right = list(itertools.takewhile(lambda window: is_right(self._reports.get(window, ABSENT)), backwards))
+        right = list(itertools.takewhile(lambda window: fits(self._verdict(window), fault["accept"]), backwards))
         return float(right[-1] + 1 + self._delays.get(right[-1], math.inf) - start) if right else math.inf
+
+    def _suspected_s(self, fault: Json) -> float:
+        """An early answer may be the first that is right, but the reports from its window on must be right too."""
+        start, end = span(fault)
+
+        def is_right(window: int) -> bool:
+            answers = [self._reports.get(window, ABSENT), *([self._early[window]] if window in self._early else [])]
+            return all(first_suspect_is_right(answer, fault) for answer in answers)
+
+        def arrival(window: int) -> float:
+            delays = (self._delays.get(window, math.inf), self._early.get(window, {}).get("delay_s", math.inf))
+            return float(window + 1 + min(delays))
+
+        right = itertools.takewhile(is_right, reversed(range(math.floor(start), math.floor(end))))
+        return min(map(arrival, right), default=math.inf) - start
 
     def _fault_mark(self, fault: Json) -> FaultMark:
         start, end = span(fault)
@@ -128,8 +144,8 @@ class Grader:
         gains = [verdict["gain"] for verdict in right if "gain" in verdict]
         return FaultMark(
             fault,
-            named_s=self._for_good_s(fault, lambda report: fits(report["verdict"], fault["accept"])),
-            suspected_s=self._for_good_s(fault, lambda report: first_suspect_is_right(report, fault)),
+            named_s=self._named_s(fault),
+            suspected_s=self._suspected_s(fault),
             confirmed=any(verdict.get("confirmed") for verdict in right),
             paged=self._pages(during) > 0,
             all_clears=sum(self._verdict(w)["kind"] == "none" for w in windows_in(fault["owed_from"], end)),
@@ -246,5 +262,6 @@ def timeline(folder: Path) -> list[str]:
         report = reports.get(window, ABSENT)
         own = f"{throughput:9.1f}/s" + (f" {truth['backlog'][index]:8} behind" if "backlog" in truth else "")
         health = f"{report.get('health', {}).get('state', ''):8}x{report.get('health', {}).get('throughput', '-'):<7}"
-        found.append(f"{window} {state.get(window, '-'):24}{own}  {health}{in_short(report['verdict'])}")
+        first = "".join(f"  [{suspect['text']}]" for suspect in report.get("suspects", [])[:1])
+        found.append(f"{window} {state.get(window, '-'):24}{own}  {health}{in_short(report['verdict'])}{first}")
     return found

@@ -11,6 +11,7 @@
 #include "cli/phrases.hpp"
 #include "cli/render_clues.hpp"
 #include "cli/render_objectives.hpp"
+#include "cli/render_suspects.hpp"
 
 namespace holdup::cli {
 namespace {
@@ -267,7 +268,8 @@ std::string render_verdict(const Terminal& terminal, const Json& report, const s
   if (verdict.contains("second")) {
     result += '\n' + terminal.paragraph(Style::warning, "Also: " + text(verdict["second"], "text"));
   }
-  return result + section(terminal, "Other culprits", lesser_lines(report, "others")) +
+  return result + render_suspects(terminal, report) +
+         section(terminal, "Other culprits", lesser_lines(report, "others")) +
          section(terminal, "Notes: these stand out, but do little harm", lesser_lines(report, "notes"));
 }
 

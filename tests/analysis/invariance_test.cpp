@@ -1,4 +1,4 @@
-// Changes to a job's events that must leave its culprit as it is. These need no known answer.
+// Changes to a job's events that must leave its culprit and its first suspect as they are. These need no known answer.
 #include <gmock/gmock.h>
 
 #include "analysis/tasks.hpp"
@@ -114,7 +114,7 @@ Script with_numbers(const Script& old, WorkerId workers, const std::function<Wor
 }
 
 // What the settled windows name, with `number(worker)` for a worker. A stage that has always set the pace is no
-// culprit.
+// culprit. The first suspect counts from the fault's first whole window.
 std::set<std::string> culprits_of(const Script& script,
                                   const std::function<WorkerId(WorkerId)>& number = std::identity()) {
   std::set<std::string> found;
@@ -125,6 +125,11 @@ std::set<std::string> culprits_of(const Script& script,
     found.insert(by_design ? "none "
                            : verdict["kind"].get<std::string>() + " " + verdict.value("op", "") +
                                  (verdict.contains("worker") ? std::to_string(number(verdict["worker"])) : ""));
+  }
+  for (const Json& report : std::span(all).subspan(kInvariantOnset / kSecond + 1)) {
+    const Json first = report["suspects"].empty() ? Json::object() : report["suspects"][0];
+    found.insert("suspect " + first.value("op", "") +
+                 (first.contains("worker") ? std::to_string(number(first["worker"])) : ""));
   }
   return found;
 }

@@ -4,9 +4,12 @@
 #include <regex>
 
 #include "analysis/elastic.hpp"
+#include "analysis/judge/past.hpp"
 #include "analysis/messages.hpp"
 #include "analysis/random_job.hpp"
+#include "analysis/report/lz77.hpp"
 #include "analysis/tasks.hpp"
+#include "base/base64.hpp"
 
 namespace holdup::analysis::jobs {
 namespace {
@@ -26,6 +29,16 @@ std::string with_small_numbers(std::string text) {
 Json without(const std::string& report, std::initializer_list<const char*> fields) {
   Json rest = Json::parse(report);
   for (const char* field : fields) rest.erase(field);
+  if (!rest.contains("state")) return rest;
+  // The past names its suspects by number, and packs them.
+  Past past = unpack<Past>(decompress(from_base64(rest["state"].value("past", ""))));
+  for (RankedSuspect& suspect : past.suspects.ranked) {
+    suspect.account = with_small_numbers(suspect.account);
+    suspect.text = with_small_numbers(suspect.text);
+    for (std::int64_t* number : {&suspect.place.worker, &suspect.place.from, &suspect.place.to})
+      *number = std::stoll(with_small_numbers(std::to_string(*number)));
+  }
+  rest["state"]["past"] = to_base64(pack(past));
   return rest;
 }
 

@@ -139,5 +139,14 @@ TEST(TcpTrouble, WithoutFiguresOrWithAddressesThatHostsShareItSaysWhatWasNotMeas
   }
 }
 
+TEST(TcpTrouble, TheHostInWhichItMeetsIsTheFirstSuspectFromTheFirstWindow) {
+  for (const TcpFigures& figures :
+       {kQueued, TcpFigures{kSound.bytes, kSound.sending_ns, 35'000, 2100, kSound.round_trip_ns}}) {
+    const Training job{[&](WorkerId from, WorkerId to) { return from == 2 || to == 2 ? figures : kSound; }};
+    for (const Json& report : reports(job.write(), kTcpWindows) | std::views::drop(kTcpOnset))
+      EXPECT_EQ(report["suspects"][0].value("host", ""), "h2") << report["suspects"];
+  }
+}
+
 }  // namespace
 }  // namespace holdup::analysis

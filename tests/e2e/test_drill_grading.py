@@ -1,6 +1,10 @@
 """How the drills measure a fault's harm and grade the answers to it, on made-up counters and reports."""
 
 import math
+import re
+import socket
+import subprocess
+import sys
 from collections.abc import Callable
 from pathlib import Path
 
@@ -11,7 +15,7 @@ import scoring
 from counters import Counters
 from dues import SECOND_NS
 from injections import drills_of
-from local_cluster import Json
+from local_cluster import ROOT, Json
 
 FIRST, WARM, ONSET, OVER, LAST = (1_800_000_000 + second for second in (0, 10, 80, 160, 200))
 DELAY_S = 0.25
@@ -94,6 +98,16 @@ def test_suspects_are_graded_in_place_of_the_verdict(known: Json) -> None:
     assert not marks_of(known, {}, suspects=[]).faults[0].is_suspected
 
 
+def test_an_early_answer_counts_if_the_reports_bear_it_out(known: Json) -> None:
+    known["live"]["delay_s"] = [6] * (LAST - FIRST)
+    assert not marks_of(known, {}).faults[0].is_suspected
+    known["live"]["early"] = {str(ONSET + 1): {"delay_s": 0.5, "suspects": [{"host": "m2"}]}}
+    assert marks_of(known, {}).faults[0].suspected_s == 2.5
+    assert not marks_of(known, {ONSET + 2: WRONG}).faults[0].is_suspected
+    known["live"]["early"][str(ONSET + 3)] = {"delay_s": 0.5, "suspects": [{"host": "m1"}]}
+    assert not marks_of(known, {}).faults[0].is_suspected
+
+
 def test_long_steps_get_two_steps_and_two_seconds(tmp_path: Path) -> None:
     known = truth_of(counted(tmp_path, step_s=5, done=losing(0.5)))
     assert marks_of(known, {ONSET + 9: NONE}).faults[0].is_named
@@ -159,3 +173,13 @@ def test_a_bad_description_is_refused(tmp_path: Path, text: str, reason: str) ->
     (path := tmp_path / "mine.toml").write_text(f'about = "Mine."\nengine = "torch"\nsource = "mine.py"\n{text}\n')
     with pytest.raises(ValueError, match=reason):
         program.read(str(path))
+
+
+def test_no_other_output_can_come_between_a_count_and_its_newline() -> None:
+    settings = {"PYTHONPATH": str(ROOT / "bench/drills/kit"), "DRILL_DATA": "", "DRILL_SERVER": "", "DRILL_RATE": "0"}
+    log, writes = socket.socketpair(type=socket.SOCK_SEQPACKET)
+    with log, writes:
+        command = [sys.executable, "-uBc", "import drill; drill.done(7); drill.offered(9)"]
+        subprocess.run(command, stdout=log.fileno(), env=settings, check=True)
+        assert re.fullmatch(rb"drill done \d+ 7\n", writes.recv(100))
+        assert re.fullmatch(rb"drill offered \d+ 9\n", writes.recv(100))

@@ -5,7 +5,8 @@ from pathlib import Path
 import pytest
 import scoring
 from local_cluster import ROOT
-from marks import fits, verdicts_of, windows_of
+from losses import allowance_s, is_costly, span
+from marks import fits, reports_of, verdicts_of, windows_of
 
 RECORDINGS = sorted((ROOT / "tests/data/drills").iterdir())
 pytestmark = pytest.mark.parametrize("folder", RECORDINGS, ids=[folder.name for folder in RECORDINGS])
@@ -24,3 +25,13 @@ def test_no_healthy_window_has_a_confirmed_finding_and_no_restart_is_wrong(folde
     marks = scoring.grade(folder)
     assert marks.healthy["all"] >= 20
     assert (marks.healthy["confirmed"], marks.wrong_restarts) == (0, []), scoring.lines(marks)
+
+
+def test_the_first_suspect_is_right_from_the_last_window_that_closes_in_time(folder: Path) -> None:
+    reports = reports_of(folder)
+    for fault in (mark.fault for mark in scoring.Grader(scoring.read_truth(folder), reports).marks().faults):
+        start, end = span(fault)
+        due = start + allowance_s(scoring.SUSPECTED_S, fault["step_s"])
+        for window in range(int(due) - 1, int(end)) if is_costly(fault) else ():
+            suspects = reports[window]["suspects"]
+            assert suspects and fits(suspects[0], fault["places"]), (fault["name"], window, suspects)

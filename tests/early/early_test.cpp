@@ -144,6 +144,21 @@ TEST_F(Early, NorIsOneThatIsLateWhileTheJobWaitsForAnother) {
   EXPECT_FALSE(verdict.contains("others"));
 }
 
+TEST_F(Early, ASilentProcessThatNobodyWaitsForIsASuspectAndNoCulprit) {
+  fates[5].finishes = 4.5;
+  launch();
+  at(4.45);
+  cut_off(5);
+  at(7.45);
+  const Json early = answer("a");
+  ASSERT_FALSE(early.is_null());
+  EXPECT_EQ(early["verdict"]["kind"], "unknown");
+  EXPECT_EQ(early["complete"], false);
+  ASSERT_EQ(early["suspects"].size(), 1);
+  EXPECT_EQ(early["suspects"][0]["process"], "process5");
+  EXPECT_THAT(early["suspects"][0].value("text", ""), testing::StartsWith("No events have come from process5 for "));
+}
+
 TEST_F(Early, AWorkerOfAnElasticJobThatHasNotRegisteredIsAbsent) {
   declared = 0;
   fates[5].late_from = 0;

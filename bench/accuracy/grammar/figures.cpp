@@ -116,12 +116,14 @@ Figures& Figures::operator+=(const Figures& other) {
   confirmed += other.confirmed;
   healthy += other.healthy;
   wrong_restarts += other.wrong_restarts;
+  suspects += other.suspects;
   return *this;
 }
 
 Figures figures_of(const Exam& exam, const std::vector<Verdict>& verdicts, const std::vector<Mark>& marks) {
   const Counter counter(exam, verdicts, marks);
-  return {counter.count(false), counter.count(true), counter.healthy_windows(), counter.wrong_restarts()};
+  return {counter.count(false), counter.count(true), counter.healthy_windows(), counter.wrong_restarts(),
+          mark_suspects(exam, verdicts)};
 }
 
 std::string shortcomings(const Figures& figures) {
@@ -132,6 +134,7 @@ std::string shortcomings(const Figures& figures) {
   if (figures.confirmed.wrong_machine > 0) line += "wrong machine confirmed; ";
   if (figures.confirmed.false_spells > 0) line += "false finding confirmed; ";
   if (figures.wrong_restarts > 0) line += "needless restart advised; ";
+  if (figures.suspects.first.passed < figures.suspects.first.of) line += "first suspect wrong or late; ";
   return line;
 }
 
@@ -176,6 +179,12 @@ void print_summary(const Figures& figures) {
     return fraction({found.excused_windows, figures.healthy});
   });
   fmt::print(kRow, "spells that advise a needless restart", figures.wrong_restarts, "");
+  const Suspicions& suspects = figures.suspects;
+  fmt::print("\n");
+  fmt::print(kRow, "SUSPECTS", "first suspect", "verdict");
+  fmt::print(kRow, "new faults whose place is right for good in 3 s", fraction(suspects.first),
+             fraction(suspects.verdict));
+  fmt::print(kRow, "healthy windows that list any", fraction(suspects.in_health), "");
 }
 
 }  // namespace holdup::accuracy::grammar

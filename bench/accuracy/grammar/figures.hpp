@@ -2,7 +2,7 @@
 // what someone on call would count as one mistake. bench/accuracy/grammar/README.md defines each figure.
 #pragma once
 
-#include "marks.hpp"
+#include "suspicions.hpp"
 
 namespace holdup::accuracy::grammar {
 
@@ -22,6 +22,7 @@ struct Figures {
   Findings all, confirmed;
   std::size_t healthy = 0;         // windows
   std::size_t wrong_restarts = 0;  // spells that advise one, of a machine that has no part in a fault
+  Suspicions suspects;
 
   Figures& operator+=(const Figures& other);
 };

@@ -9,14 +9,19 @@ SERVER = os.environ["DRILL_SERVER"]  # the address of PostgreSQL and Redis
 RATE = int(os.environ["DRILL_RATE"])  # records a second, or 0 if the job is flat out
 
 
+def _count(name: str, amount: int) -> None:
+    """Processes may share a log, so a count goes out in one write. Unbuffered, `print` makes two."""
+    os.write(1, f"drill {name} {time.time_ns()} {amount}\n".encode())
+
+
 def done(amount: int) -> None:
     """Call it in one process, once for each step, with the step's records or samples."""
-    print(f"drill done {time.time_ns()} {amount}", flush=True)
+    _count("done", amount)
 
 
 def offered(amount: int) -> None:
     """A paced job calls it with the records that have arrived since the last call, whether or not it has read them."""
-    print(f"drill offered {time.time_ns()} {amount}", flush=True)
+    _count("offered", amount)
 
 
 def setting(name: str) -> int:

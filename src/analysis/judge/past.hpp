@@ -16,6 +16,7 @@
 #include "analysis/judge/planned_past.hpp"
 #include "analysis/judge/sample_past.hpp"
 #include "analysis/judge/stall_past.hpp"
+#include "analysis/judge/suspects_past.hpp"
 #include "analysis/judge/tcp_past.hpp"
 #include "analysis/judge/work_past.hpp"
 #include "analysis/window/members.hpp"
@@ -409,6 +410,7 @@ struct Past {
   TcpPast tcp;
   PlannedPast planned;
   ChangeOfPace change_of_pace;
+  SuspectsPast suspects;
   Retired retired;
 
   MSGPACK_DEFINE(age, lessons, stopped, harmed, kept_up, retired, usual_step, path_step, unlisted_busy, unlisted_link,
@@ -416,7 +418,7 @@ struct Past {
                  noise, pauses, root, incident, restarts, since_restart, lost, failure, usual_read, climb, input_fell,
                  uploads, usual_crowding, retired, spells, since_spell, retired, recess, since_end, failed_for,
                  event_time, leftover, failed, work, stall, claims, unclaimed, harm, usual_workers, to_accept, elastic,
-                 supply, passed, samples, waves, chores, deaths, lull, flow, tcp, planned, change_of_pace)
+                 supply, passed, samples, waves, chores, deaths, lull, flow, tcp, planned, change_of_pace, suspects)
 };
 
 // After a break, nothing that was going on still is.

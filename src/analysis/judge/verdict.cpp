@@ -197,6 +197,7 @@ Verdict reach_verdict(const Case& now) {
       verdict.notes.push_back(suspect);
   }
   verdict.slow_workers = find_slow_workers(suspects, verdict);
+  verdict.weighed = suspects;
   count_deliveries(now, verdict);
   verdict.cost = loss_of(verdict);
   take_lags(now, verdict);

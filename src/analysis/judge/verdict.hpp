@@ -48,6 +48,7 @@ struct Verdict {
   std::optional<Finding> second;  // a finding of another kind that holds too
   std::vector<Finding> notes;     // what stands out, but does little harm
   std::set<int> slow_workers;     // all that are suspects for their own work, named or not
+  std::vector<Finding> weighed;   // every suspect of this window, accused or not
   Ratio cost = 0;                 // the part of the job's time that is lost to the findings
   bool fading = false;            // the latest window did not bear the verdict out
   bool falls_behind = false;      // its backlog keeps growing

@@ -63,12 +63,26 @@ void drop_unsafe_findings(const Absences& absences, Tree& verdict) {
   }
 }
 
+// That a process has fallen silent is a fact, whatever it means. The other suspects may be its victims.
+bool tell_only_of_silence(const WindowSpec& spec, Tree& answer) {
+  auto& suspects = answer.at("suspects").get_ref<Tree::array_t&>();
+  std::erase_if(suspects, [](const Tree& suspect) { return !suspect.contains("silent"); });
+  if (spec.quiet.empty() || suspects.empty()) return false;
+  answer["health"] = {{"state", "unknown"}};
+  answer["verdict"] = {
+      {"kind", "unknown"},
+      {"text", suspects.front().at("text").get<std::string>() + " It is not yet known whether the job waits for it."},
+      {"advice", "See whether it is frozen, dead or cut off, and ask again in a few seconds."}};
+  answer.erase("explanation");
+  return true;
+}
+
 }  // namespace
 
 std::string early_answer(std::string_view report, const WindowSpec& spec) {
   Tree answer = Tree::parse(report);
   if (const Absences absences(answer, spec); absences.any()) {
-    if (!absences.leave_standing(answer.at("verdict"))) return "";
+    if (!absences.leave_standing(answer.at("verdict")) && !tell_only_of_silence(spec, answer)) return "";
     drop_unsafe_findings(absences, answer["verdict"]);
     answer["complete"] = false;
     answer["missing"] = absences.listed(answer["missing"], spec.late);

@@ -6,6 +6,7 @@
 #include "analysis/report/path_json.hpp"
 #include "analysis/report/precedent.hpp"
 #include "analysis/report/profile.hpp"
+#include "analysis/report/suspects/ranking.hpp"
 #include "analysis/report/verdict_json.hpp"
 #include "analysis/report/worker_rows.hpp"
 #include "analysis/window/fetches.hpp"
@@ -46,7 +47,8 @@ void write_heading(const Case& now, JsonWriter& json) {
 
 std::string compose(const Observation& seen, const Precedent& precedent, Verdict (*judge)(const Case&)) {
   Case now(seen, precedent.past);
-  const Verdict verdict = judge(now);
+  Verdict verdict = judge(now);
+  const Json suspects = list_suspects(now, verdict, verdict.next.suspects);
   const Finding* const finding = verdict.findings.empty() ? nullptr : &verdict.findings.front();
   charge_silence(finding, now);
   const Blocked blocked = find_blocked(now, finding);
@@ -60,6 +62,7 @@ std::string compose(const Observation& seen, const Precedent& precedent, Verdict
   json.tree("health", health_json(verdict));
   const ObjectivesPast objectives = write_objectives(now, verdict, precedent.objectives, json);
   json.tree("verdict", with_beginning(verdict_json(now, verdict, chain), now, verdict, deployment.last_change));
+  json.tree("suspects", suspects);
   json.tree("explanation", explanation_json(now, verdict));
   write_path(now, blocked, chain, json);
   if (const Json profile = profile_json(now); !profile.is_null()) json.tree("profile", profile);

@@ -14,41 +14,6 @@ constexpr std::int64_t kMostExactThousandths = 100'000'000;
 
 double in_hundredths(Ratio value) { return decimal((value + 50) / 100 * 100); }
 
-Json culprit_json(const Case& now, const Finding& finding) {
-  constexpr std::array kNames{"slow_worker",     "skew",          "slow_link",  "slow_network",
-                              "silent_worker",   "slow_operator", "stalled",    "starved",
-                              "slow_dependency", "restarting",    "unexplained"};
-  const Culprit& culprit = finding.culprit;
-  Json json{{"kind", kNames.at(static_cast<std::size_t>(culprit.kind))}};
-  const bool lone_instance = !culprit.op.empty() && finding.members == 1;
-  if (culprit.to != kNobody) {
-    json["from"] = now.seen.number(culprit.worker);
-    json["to"] = now.seen.number(culprit.to);
-  } else if (!culprit.to_host.empty()) {
-    json["from_host"] = culprit.host;
-    json["to_host"] = culprit.to_host;
-  } else if (const int worker = lone_instance ? finding.witness.first : culprit.worker; worker != kNobody) {
-    const segment::Names& names = now.members.at(worker).names;
-    json["worker"] = now.seen.number(worker);
-    put_unless_empty(json, "name", names.worker);
-    put_unless_empty(json, "process", names.process);
-    put_unless_empty(json, "host", names.host);
-  } else {
-    put_unless_empty(json, "process", culprit.process);
-    put_unless_empty(json, "host", culprit.host);
-  }
-  const auto [op, system] = split_op(finding.op);
-  const bool in_an_op =
-      culprit.kind == Trouble::skew || (culprit.kind == Trouble::slow_worker && culprit.worker != kNobody);
-  if (culprit.partition != kNobody) json["partition"] = culprit.partition;
-  if (in_an_op || culprit.kind == Trouble::slow_operator || !system.empty()) json["op"] = op;
-  put_unless_empty(json, "dependency", system);
-  for (const int worker : finding.cycle) json["cycle"].push_back(now.seen.number(worker));
-  if (finding.detail.size() == 1) json["group"] = finding.detail[0];
-  if (finding.detail.size() == 2) json.update({{"ch", finding.detail[0]}, {"seq", finding.detail[1]}});
-  return json;
-}
-
 // As much as a note, or a further culprit, has.
 Json brief_json(const Case& now, const Finding& finding, const Words& words) {
   constexpr std::array kCauses{"unknown", "cpu_contention", "cpu_quota",          "slow_core", "blocked",
@@ -129,6 +94,41 @@ Json finding_json(const Case& now, const Verdict& verdict, const Finding& findin
 }
 
 }  // namespace
+
+Json culprit_json(const Case& now, const Finding& finding) {
+  constexpr std::array kNames{"slow_worker",     "skew",          "slow_link",  "slow_network",
+                              "silent_worker",   "slow_operator", "stalled",    "starved",
+                              "slow_dependency", "restarting",    "unexplained"};
+  const Culprit& culprit = finding.culprit;
+  Json json{{"kind", kNames.at(static_cast<std::size_t>(culprit.kind))}};
+  const bool lone_instance = !culprit.op.empty() && finding.members == 1;
+  if (culprit.to != kNobody) {
+    json["from"] = now.seen.number(culprit.worker);
+    json["to"] = now.seen.number(culprit.to);
+  } else if (!culprit.to_host.empty()) {
+    json["from_host"] = culprit.host;
+    json["to_host"] = culprit.to_host;
+  } else if (const int worker = lone_instance ? finding.witness.first : culprit.worker; worker != kNobody) {
+    const segment::Names& names = now.members.at(worker).names;
+    json["worker"] = now.seen.number(worker);
+    put_unless_empty(json, "name", names.worker);
+    put_unless_empty(json, "process", names.process);
+    put_unless_empty(json, "host", names.host);
+  } else {
+    put_unless_empty(json, "process", culprit.process);
+    put_unless_empty(json, "host", culprit.host);
+  }
+  const auto [op, system] = split_op(finding.op);
+  const bool in_an_op =
+      culprit.kind == Trouble::skew || (culprit.kind == Trouble::slow_worker && culprit.worker != kNobody);
+  if (culprit.partition != kNobody) json["partition"] = culprit.partition;
+  if (in_an_op || culprit.kind == Trouble::slow_operator || !system.empty()) json["op"] = op;
+  put_unless_empty(json, "dependency", system);
+  for (const int worker : finding.cycle) json["cycle"].push_back(now.seen.number(worker));
+  if (finding.detail.size() == 1) json["group"] = finding.detail[0];
+  if (finding.detail.size() == 2) json.update({{"ch", finding.detail[0]}, {"seq", finding.detail[1]}});
+  return json;
+}
 
 Json health_json(const Verdict& verdict) {
   constexpr std::array kStates{"fine", "slower", "stopped", "unknown"};

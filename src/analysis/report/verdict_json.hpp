@@ -6,6 +6,8 @@
 
 namespace holdup::analysis {
 
+// Its kind and its place.
+Json culprit_json(const Case& now, const Finding& finding);
 Json health_json(const Verdict& verdict);
 Json verdict_json(const Case& now, const Verdict& verdict, std::span<const Hop> chain);
 Json explanation_json(const Case& now, const Verdict& verdict);
