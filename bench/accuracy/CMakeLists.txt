@@ -33,6 +33,10 @@ if(NOT HOLDUP_SANITIZE)
     add_test(NAME accuracy_${name} COMMAND accuracy --failures --show ${ARGN})
     set_tests_properties(accuracy_${name} PROPERTIES FAIL_REGULAR_EXPRESSION ${wrong})
   endfunction()
+  never_says(965_slow_machines_draw_a_chore_out "OWED +(other-wrong|missed)" --random 1 --first-seed 99100042 --changes
+             --tell 50)
+  never_says(340_a_finding_that_outlasts_its_fault_says_so "stale[^:]*: [^T]|stale[^:]*: The " --random 1
+             --first-seed 93000061 --tasks --elastic --tell 50)
   never_says(30_cause_of_lone_messages "OWED[^:]*cause=unknown" --random 1 --first-seed 2001712)
   never_says(782_a_fault_that_goes_out_of_sight_is_no_habit "merge[^:]* standing" --random 1 --first-seed 98000084
              --interludes --tell 50)
@@ -131,7 +135,6 @@ if(NOT HOLDUP_SANITIZE)
   open_bug(963_pauses_that_no_path_meets "false-none from" --random 1 --first-seed 99010297 --mixed --tell 50)
   open_bug(964_chores_keep_a_job_without_outputs_unsettled "not confirmed in time" --random 1 --first-seed 99100080
            --changes --tell 50)
-  open_bug(965_slow_machines_draw_a_chore_out "other-wrong from" --random 1 --first-seed 99100042 --changes --tell 50)
   open_bug(968_keeps_up_beside_a_growing_backlog "CONTRADICTION" --random 1 --first-seed 99500224 --interludes --tell 50)
   open_bug(960_a_millisecond_more_of_latency "false-none from" --random 1 --first-seed 98000039 --interludes --tell 50)
   open_bug(340_a_finding_outlasts_its_fault "stale from" --random 1 --first-seed 93000061 --tasks --elastic --tell 50)

@@ -154,11 +154,13 @@ class Study {
       reported.insert(finals_[i].all_named.begin(), finals_[i].all_named.end());
     const bool is_wrong = !named.empty() && !meet(named, reported);
     tally.wrong.count(is_wrong);
-    if (!is_wrong || tally.wrong.part > 1) return;
+    const bool is_confirmed = answer["verdict"].value("confirmed", false);
+    if (!is_wrong || (tally.wrong.part > 1 && !is_confirmed)) return;
     findings_.mistakes += fmt::format(
         "  {} ({}) from {:.1f} s: window {} says {} {}, and its report {} {}\n", row, fmt::join(delay.workers, " "),
         static_cast<double>(delay.from - first_slice(job_.specs().front().window)) / kSlicesPerWindow, at,
-        answer["verdict"].value("kind", "") + (answer["verdict"].value("standing", false) ? " standing" : ""),
+        answer["verdict"].value("kind", "") + (answer["verdict"].value("standing", false) ? " standing" : "") +
+            (is_confirmed ? " confirmed" : ""),
         fmt::join(named, " "), final.kind, fmt::join(final.culprit, " "));
   }
 

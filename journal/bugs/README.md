@@ -51,7 +51,7 @@ Each has a paragraph of its own, so that changes to two of them merge. When you 
 
 **1312.** A job that is speeding up is given a tenth of its usual throughput, and an absurd gain from more workers. [Fixed](../demand-and-capacity.md).
 
-**1313.** A restart of a healthy machine is advised while a job catches up, or after the fault has ended. [Fixed](../demand-and-capacity.md) for catching up. A tester saw the advice outlast a frozen machine by six seconds with the judge before that fix, and that is open.
+**1313.** A restart of a healthy machine is advised while a job catches up, or after the fault has ended. [Fixed](../demand-and-capacity.md) for catching up, and [from the second window after a fault](../wrong-culprits.md#signs-that-have-gone-1313-340), with 340, by `Machines.NoRestartIsAdvisedForACauseThatItsSignsNoLongerShow` and `accuracy_340_a_finding_that_outlasts_its_fault_says_so`.
 
 **1314.** The verdict hops among workers that share a disk, a process or a host. [Fixed](../where-the-harm-is.md) for the four traces. A drill on a stalling RocksDB still has short leads.
 
@@ -101,11 +101,15 @@ Each has a paragraph of its own, so that changes to two of them merge. When you 
 
 **1353.** The simulation's slow links stay busy after an overload has ended, so `--fleet --overload 1799562573050` waits in vain for a complete report. One request of 195 segments reserves its link for over a minute, and neither its timeout nor `Overload::end` frees that. The seed passes if the links are freed, and so does that of `sim_open_943_slow_recovery`. This is a fault of the simulated network. Open, with `sim_open_1353_links_stay_busy`.
 
-**1354.** In Spark and Dask, none of four network faults stayed named: the verdict turned to `slow_worker` or `starved`. Open, with no test yet. [The drills](../first-contact-spark-and-pytorch.md) found this and the next two.
+**1354.** In Spark and Dask, none of four network faults stayed named: the verdict turned to `slow_worker` or `starved`. [The drills](../first-contact-spark-and-pytorch.md) found this and the next two. [Fixed](../wrong-culprits.md#victims-1354-1355), with `test_recorded_networks.py` and `TcpTrouble.ABlockedWorkerIsTheVictim*`.
 
-**1355.** After 15 s, a frozen Spark executor became a confirmed `slow_dependency` on another machine. Open, with no test yet.
+**1355.** After 15 s, a frozen Spark executor became a confirmed `slow_dependency` on another machine. [Fixed](../wrong-culprits.md#victims-1354-1355), with the drill `clicks-paced-5911` and `test_a_fetch_from_a_process_that_stands_still_*`.
 
-**1356.** A report said that TCP lost 5768.7% of its packets. Open, with no test yet.
+**1356.** A report said that TCP lost 5768.7% of its packets. Fixed, with `test_a_round_trip_is_not_told_as_a_loss`.
+
+**345, 812, 965** are [fixed](../wrong-culprits.md#the-others), with `Clues.AKeysShareOutlastsASmallChangeInAFilter`, `test_polls_beside_another_threads_work_*` and `accuracy_965_*`.
+
+**336, 341, 346** no longer confirm or say anything false, by `accuracy_open_336_*`, `HeldWork.ADriversFirstPause*` and `WrongKind.TheFirstTasksOfANewStageAreNotSlow`. What is left of them, and **335, 337, 339, 342, 519, 977 and 1040,** is [only late or vague](../wrong-culprits.md#sorting-the-list), and open.
 
 ## The bugs of 2a8abeb7
 

@@ -170,9 +170,8 @@ TEST(Clues, AKeysShareNeedsNoPastInWhichItsStageKeptUp) {
 }
 
 TEST(Clues, AKeysShareOutlastsASmallChangeInAFilter) {
-  EXPECT_OPEN_BUG(345,
-                  share_of_a_queued_key(kCluesChangeAt, [](Nanos now) { return now < kCluesChangeAt ? 100 : 130; }),
-                  testing::DoubleNear(0.6, 0.03));
+  EXPECT_NEAR(share_of_a_queued_key(kCluesChangeAt, [](Nanos now) { return now < kCluesChangeAt ? 100 : 130; }), 0.6,
+              0.03);
 }
 
 TEST(Clues, AKeysShareOutlastsAChangeInAFilter) {

@@ -41,6 +41,8 @@ TEST(HeldWork, ResultsThatAreOlderThanTheDriversPausesRuleOutItsInput) {
 }
 
 TEST(HeldWork, ADriversFirstPauseIsNotPutDownToItsInput) {
+  const Json first_pause = driving(34, ms(4500), 0)[24]["verdict"];
+  EXPECT_THAT(first_pause["text"], HasSubstr("do not show whether it lacks input or holds the work back"));
   EXPECT_OPEN_BUG(341, answers(driving(34, ms(4500), 0), 0), Not(Contains(HasSubstr("starved"))));
 }
 

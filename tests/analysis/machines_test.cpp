@@ -66,6 +66,24 @@ TEST(Machines, AProcessThatLacksCoresIsNamedAndNotItsThreadsInTurn) {
   EXPECT_EQ(all.back()["verdict"]["restart_helps"], true);
 }
 
+// Its rival leaves in the 22nd second, but it stays slow.
+TEST(Machines, NoRestartIsAdvisedForACauseThatItsSignsNoLongerShow) {
+  Script script =
+      computing([](WorkerId id, Nanos now) { return id == 3 && now >= kMachineChanges ? ms(60) : ms(20); }).write(32);
+  sign_slices(script, 32, [](WorkerId id, Nanos now) {
+    if (now < kMachineChanges || (id == 3 && now >= ms(22'000))) return Vitals{.cpu_ns = ms(98), .run_queue_ns = ms(1)};
+    return Vitals{.cpu_ns = ms(33), .run_queue_ns = id == 3 ? ms(66) : ms(1)};
+  });
+  const std::vector<Json> all = reports(script, 32);
+  EXPECT_EQ(all[21]["verdict"]["restart_helps"], true);
+  for (const std::size_t window : {23, 24, 25}) {
+    EXPECT_EQ(all[window]["verdict"]["restart_helps"], false) << window;
+    EXPECT_THAT(all[window]["verdict"]["text"], testing::StartsWith("This may be over"));
+  }
+  EXPECT_THAT(all[28]["verdict"]["text"], testing::StartsWith("Worker "));
+  EXPECT_EQ(all[28]["verdict"]["cause"], "slow_core");
+}
+
 TEST(Machines, OneThatGetsAsMuchCpuTimeAsEverIsItsOwnRival) {
   const std::vector<Json> all = with_a_crowded_process(ms(70));
   EXPECT_THAT(places_named(all, 14), ElementsAre("slow_worker h0 p1 cpu_contention"));

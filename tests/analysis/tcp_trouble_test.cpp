@@ -71,6 +71,34 @@ TEST(TcpTrouble, AQueueAtOneCardIsThatHostsAmongFewHostsOrMany) {
   EXPECT_EQ(verdict["restart_helps"], false);
 }
 
+// The rank on h1 is blocked for the added time. Round trips of 5 ms do not account for that, but losses at its host do.
+TEST(TcpTrouble, ABlockedWorkerIsTheVictimOnlyOfGraveTroubleAtItsOwnHost) {
+  const auto named = [](const Training& network) {
+    Script script = Ranks{[](WorkerId id, Nanos now) {
+                            const bool blocks = id == 1 && now >= kTcpOnset * kSecond;
+                            return std::vector<Piece>{{"train", blocks ? ms(200) : ms(40), 100}};
+                          },
+                          4}
+                        .write(kTcpWindows);
+    Script figures = network.write();
+    for (WorkerId id = 0; id < 4; ++id) {
+      script[id].names = figures[id].names;
+      script[id].vitals = figures[id].vitals;
+      for (auto& [time, signs] : script[id].vitals) {
+        signs.cpu_ns = time < kTcpOnset * kSecond ? ms(990) : ms(198);
+        signs.run_queue_ns = 0;
+      }
+    }
+    const Json verdict = reports(script, kTcpWindows).back()["verdict"];
+    return verdict.value("kind", "") + " " + verdict.value("host", "") +
+           (verdict.contains("second") ? ", and more" : "");
+  };
+  EXPECT_EQ(named({[](WorkerId, WorkerId to) { return to == 1 ? kLossy : kSound; }}), "slow_network h1");
+  EXPECT_THAT(named({[](WorkerId, WorkerId to) { return to == 2 ? kLossy : kSound; }}), testing::EndsWith("and more"));
+  EXPECT_THAT(named({[](WorkerId from, WorkerId to) { return from == 1 || to == 1 ? kQueued : kSound; }}),
+              testing::StartsWith("slow_worker h1"));
+}
+
 TEST(TcpTrouble, LossIntoAHostIsItsOwnThoughOnlyTheOthersSendAgain) {
   const Training inward{[](WorkerId, WorkerId to) { return to == 1 ? kLossy : kSound; }};
   EXPECT_THAT(inward.places(), ElementsAre("slow_network h1"));

@@ -227,7 +227,12 @@ TEST(WrongKind, TheFirstTasksOfANewStageAreNotSlow) {
   Nanos now = 0;
   for (int round = 0; now < ms(30'000); ++round)
     now = (now < kTroubleBegins ? scans : join).write_round(script, round, now);
-  EXPECT_OPEN_BUG(346, answers(reports(script, 30), 0), Each(Not(HasSubstr("slow_operator"))));
+  const std::vector<Json> all = reports(script, 30);
+  for (const Json& report : all) {
+    EXPECT_FALSE(report["verdict"].value("confirmed", false)) << report["verdict"];
+    EXPECT_NE(report["health"]["state"], "stopped");
+  }
+  EXPECT_OPEN_BUG(346, answers(all, 0), Each(Not(HasSubstr("slow_operator"))));
 }
 
 TEST(WrongKind, TheReportsOfTwoSecondsShowASlowRank) {

@@ -64,13 +64,11 @@ def test_a_rank_that_is_stopped_has_not_crashed(bench: Bench) -> None:
     )
 
 
-@pytest.mark.parametrize(
-    "how", ["beside", "afterwards", pytest.param("multiple", marks=pytest.mark.xfail(strict=True))]
-)
+@pytest.mark.parametrize("how", ["beside", "afterwards", "multiple", "pool", "alone"])
 def test_polls_beside_another_threads_work_are_not_called_waits(bench: Bench, how: str) -> None:
     bench.compile("mpicc.openmpi", "funneled.c", "-pthread", "-o", "funneled")
     bench.run(OPEN_MPI, "./funneled", how)
-    assert any(event["ev"] == "lost" for event in bench.events()) == (how != "afterwards")
+    assert any(event["ev"] == "lost" for event in bench.events()) == (how not in ("afterwards", "alone"))
 
 
 @pytest.mark.parametrize(

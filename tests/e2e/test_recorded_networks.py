@@ -17,6 +17,8 @@ FAULTS = [
     ("ddp-full-links-lossy-pair", 8, 11, "machine2 machine3"),  # 10% each way
     ("flink-slow-card", 11, 14, "machine1"),  # what it receives is limited to 30% of what it was
     ("flink-loss-into-a-host", 22, 29, "machine2"),  # 20%
+    ("spark-slow-card", 21, 25, "machine2.holdup.test"),  # its tasks block, and the others wait for its shuffle files
+    ("dask-slow-card", 20, 25, "machine3.holdup.test"),  # TCP backs off for seconds, so the scheduler has no answers
 ]
 
 
@@ -37,3 +39,20 @@ def test_a_host_that_acknowledges_late_for_lack_of_cpu_has_no_slow_network() -> 
     verdicts = verdicts_of("ddp-rival")[:-1]
     assert not any(verdict["kind"] in IN_NETWORK for verdict in verdicts)
     assert (verdicts[-1]["kind"], verdicts[-1]["host"]) == ("slow_worker", "machine2")
+
+
+@pytest.mark.parametrize("name", ["spark-slow-card", "dask-slow-card"])
+def test_a_round_trip_is_not_told_as_a_loss(name: str) -> None:
+    """A full queue both delays and drops packets, so the windows take turns at showing each."""
+    told = {
+        (verdict["evidence"][0]["measure"], "TCP loses" in verdict["text"])
+        for verdict in verdicts_of(name)
+        if verdict["kind"] in IN_NETWORK
+    }
+    assert told == {("round_trip_us", False), ("lost_per_mille", True)}
+
+
+def test_a_fetch_from_a_process_that_stands_still_is_put_down_to_that_process() -> None:
+    """A task on machine3 waits for the executor on machine2, whose signs show it stopped from the 35th second."""
+    verdicts = verdicts_of("spark-frozen-server")[34:-1]
+    assert {(v["kind"], v["host"], v["cause"]) for v in verdicts} == {("slow_worker", "machine2.holdup.test", "paused")}

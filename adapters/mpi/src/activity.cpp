@@ -110,6 +110,7 @@ void Activity::apply(const std::optional<Polling::Stretch>& stretch) {
   if (stretch->idle) {
     const bool is_new = !waiting_ || poll_cause_ != cause_;
     block(stretch->since, poll_site_, poll_cause_);
+    if (is_new) hidden_work_.wait_began();
     if (is_new && hidden_work_.is_likely(stretch->since)) holdup_lost_at(worker_, stretch->since, 1);
   } else if (waiting_) {
     run(stretch->since, poll_site_);

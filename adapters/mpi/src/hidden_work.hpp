@@ -3,6 +3,7 @@
 #pragma once
 
 #include <mpi.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <cstdint>
@@ -54,12 +55,18 @@ class Sought {
 
 class HiddenWork {
  public:
+  // Just before MPI starts threads of its own.
+  static void note_start() { had_threads_ = count_threads() > 1; }
+
   HiddenWork() {
     int level = MPI_THREAD_SINGLE;
     PMPI_Query_thread(&level);
-    // With the highest level a thread can send for itself, and mpi4py asks for that whether or not it has threads.
-    has_threads_ = level == MPI_THREAD_FUNNELED || level == MPI_THREAD_SERIALIZED;
+    // mpi4py asks for the highest level whether or not it has threads, so they are counted then.
+    may_have_threads_ = level == MPI_THREAD_MULTIPLE;
+    has_threads_ = may_have_threads_ ? had_threads_ : level != MPI_THREAD_SINGLE;
   }
+
+  void wait_began() { has_threads_ = has_threads_ || (may_have_threads_ && count_threads() > first_threads_); }
 
   // `waited` is all the time for which the rank has waited so far.
   void loop_began(Nanos waited) {
@@ -77,7 +84,15 @@ class HiddenWork {
  private:
   static constexpr Nanos kLeastPolled = 1'000'000, kRemembered = 60'000'000'000;
 
-  bool has_threads_;
+  // The directory has a link for each thread, and two more.
+  static std::int64_t count_threads() {
+    struct stat tasks {};
+    return stat("/proc/self/task", &tasks) == 0 ? static_cast<std::int64_t>(tasks.st_nlink) - 2 : 0;
+  }
+
+  static inline bool had_threads_ = false;
+  const std::int64_t first_threads_ = count_threads();  // with those of MPI and of holdup
+  bool may_have_threads_, has_threads_;
   Sought polled_;  // by this loop
   Nanos waited_before_ = 0;
   Nanos last_ = 0, last_but_one_ = 0;  // when loops went on

@@ -120,6 +120,7 @@ void leave() {
 int MPI_Init(int* argc, char*** argv) { return initialized(PMPI_Init(argc, argv), HOLDUP_CALL_SITE); }
 
 int MPI_Init_thread(int* argc, char*** argv, int required, int* provided) {
+  HiddenWork::note_start();
   return initialized(PMPI_Init_thread(argc, argv, required, provided), HOLDUP_CALL_SITE);
 }
 

@@ -19,6 +19,12 @@ bool is_short_of_machine(const Case& now, WorkerId id, Nanos lost);
 bool is_newly_blocked(const WorkerFacts& worker, const Stage& stage);
 void learn_blocking(const Case& now, const std::string& op, Stage& stage);
 
+// Whether a vital sign measures it, as time that the machine took from the work.
+inline bool is_in_machine(Cause cause) {
+  return cause == Cause::paused || cause == Cause::garbage_collection || cause == Cause::cpu_quota ||
+         cause == Cause::cpu_contention || cause == Cause::memory;
+}
+
 // Sets the finding's cause and frame. Excess that is in a wait for an outside system becomes `slow_dependency`.
 void find_cause(const Case& now, Finding& finding);
 

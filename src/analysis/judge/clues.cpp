@@ -21,8 +21,7 @@ void give_clues(const Case& now, Finding& finding, SamplePast& earlier) {
 void find_clues(const Case& now, Verdict& verdict) {
   SamplePast& past = verdict.next.samples;
   const std::uint64_t subject = verdict.findings.empty() ? 0 : subject_of(now, verdict.findings.front());
-  if (subject != past.subject)
-    past = {.usual = std::move(past.usual), .inflows = std::move(past.inflows), .subject = subject};
+  if (subject != past.subject) past = {.usual = std::move(past.usual), .subject = subject};
   for (Finding& finding : verdict.findings) {
     SamplePast none;
     give_clues(now, finding, &finding == verdict.findings.data() ? past : none);
@@ -30,7 +29,6 @@ void find_clues(const Case& now, Verdict& verdict) {
   if (SamplePast none; verdict.second) give_clues(now, *verdict.second, none);
   if (past.stacks.samples() == 0 && past.keys.counted == 0) past.subject = 0;
   learn_stacks(now, verdict);
-  learn_inflows(now, verdict.next);
 }
 
 }  // namespace holdup::analysis

@@ -49,7 +49,13 @@ bool has_other_work(const Case& now, const Past& next) {
     usual += is_known ? before->second.usual_busy : 0;
     ceased += is_known && stage.unseen > 0 ? before->second.usual_busy : 0;
   }
-  return now.has_past() && 2 * fresh > all && 2 * ceased > usual;
+  // A past that is enough to accuse a stage of being new is enough to be left behind.
+  const auto is_new_stage = [](const Track& track) {
+    const Finding& finding = track.finding();
+    return track.accused && finding.culprit.kind == Trouble::slow_operator &&
+           finding.evidence.measure == "work_percent" && finding.evidence.past == 0;
+  };
+  return (now.has_past() || std::ranges::any_of(next.tracks, is_new_stage)) && 2 * fresh > all && 2 * ceased > usual;
 }
 
 // A measure may be first taken long after the job began, as when only one of its queries counts its results.

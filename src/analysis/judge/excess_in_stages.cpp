@@ -20,6 +20,15 @@ bool waits_for_a_straggler(const Case& now, const Stage& stage, const Like& like
          std::ranges::any_of(stage.instances, straggles);
 }
 
+// Its like have finished, and all that are still at it are known to be slow.
+bool is_left_to_stragglers(const Case& now, const Stage& stage, const Like& like) {
+  return stage.lessons == 0 && stage.unseen == 0 && std::ranges::all_of(stage.instances, [&](const auto& entry) {
+           const auto& [id, instance] = entry;
+           return now.seen.workers[id].uses.empty() ||
+                  (instance.cost >= times(like.cost.typical, kOverdue) && now.accuses(PieceId(id, kNobody)));
+         });
+}
+
 // Cuts a stage's outline down to what it costs by being dearer, where the job's past cannot bear that out.
 std::optional<Finding> without_symptom(Finding stage, Ratio factor, Ratio explained) {
   stage.excess = stage.since_start = std::min(stage.excess - explained, times(stage.excess, beyond(factor, kNotable)));
@@ -164,7 +173,7 @@ std::optional<Finding> StageExcess::against_past(const std::string& op, const Li
   const Ratio lengthened = lengthening(stage, share) - explained;
   if (factor < kNotable && lengthened < kAllowance) return std::nullopt;
   if (like.cost.typical < times(stage.usual_cost, kNotable) && 2 * piled_up(stage, like) > share) return std::nullopt;
-  if (is_part_of_its_operator(op, factor)) return std::nullopt;
+  if (is_part_of_its_operator(op, factor) || is_left_to_stragglers(now_, stage, like)) return std::nullopt;
   const Ratio hidden = times(of_window(like.busy / finding->members), kOffPath) - share;
   finding->excess = finding->fresh = finding->since_start =
       std::max(lengthened, std::clamp<Ratio>(share - explained, 0, times(share, part)));

@@ -89,6 +89,7 @@ struct Finding {
   bool left_tasks = false;   // it is so slow that its like have taken over most of its tasks
   bool by_signs = false;     // its process's vital signs measure its slowness (machines.hpp)
   bool own_rival = false;    // its process has more of the job's threads at work than it has cores
+  bool has_lapsed = false;   // the latest windows have not shown it (sequential_test.hpp)
   bool direction_unsure = false, both_ways = false;
   Cause cause = Cause::unknown;
   Ratio cause_part = 0;  // of the witness's time, that the vital sign took

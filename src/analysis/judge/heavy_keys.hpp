@@ -24,9 +24,6 @@ struct HeavyKeys {
 // Whether the stage's keys are counted, and none of the worker's was heavy in this window.
 bool has_only_light_keys(const Case& now, const std::string& op, WorkerId id);
 
-// Adds this window to the inflow of each keyed stage that kept up in it.
-void learn_inflows(const Case& now, Past& next);
-
 // `earlier` has the culprit's counts of earlier windows, and gains this one's. There is no answer unless the finding is
 // `skew`, and enough of its worker's keys were counted.
 std::optional<HeavyKeys> find_heavy_keys(const Case& now, const Finding& finding, KeyTally& earlier);

@@ -57,4 +57,13 @@ std::set<WorkerId> find_late(const Case& now, const Symptom& symptom) {
   return now.seen.spec.late.empty() ? std::set<WorkerId>() : LateWaits(now, symptom).find();
 }
 
+void doubt_if_cut_off(const Case& now, std::vector<Finding>& silent) {
+  std::set<int> machines;
+  for (const WorkerId id : now.seen.ids()) {
+    if (now.seen.is_among(now.seen.spec.quiet, id)) machines.insert(now.machine_of(static_cast<int>(id)));
+  }
+  for (Finding& finding : silent)
+    finding.guessed = machines.size() > 1 && now.seen.is_among(now.seen.spec.late, finding.witness.first);
+}
+
 }  // namespace holdup::analysis

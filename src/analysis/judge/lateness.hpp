@@ -13,4 +13,8 @@ namespace holdup::analysis {
 // None in a sealed window.
 std::set<WorkerId> find_late(const Case& now, const Symptom& symptom);
 
+// Machines that fall quiet together may only have lost their way to the cluster, just as one of them halted the job. So
+// these `silent` workers are leads until a report lists them.
+void doubt_if_cut_off(const Case& now, std::vector<Finding>& silent);
+
 }  // namespace holdup::analysis

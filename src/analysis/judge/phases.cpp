@@ -74,6 +74,16 @@ bool all_work_through(const Case& now, const std::string& op) {
   });
 }
 
+// A program of tasks goes from one stage to the next, and a new stage's tasks may take any time.
+bool is_dealt_in_rounds(const Case& now, const Finding& finding) {
+  const auto stage = now.before.stages.find(finding.op);
+  const bool is_next = stage == now.before.stages.end() || (stage->second.lessons == 0 && !stage->second.from_start);
+  return is_next && finding.witness.first != kNobody &&
+         std::ranges::any_of(now.seen.workers.at(finding.witness.first).tasks, [&](const TaskUse& task) {
+           return task.round != kUntold && now.seen.ops[task.op] == finding.op;
+         });
+}
+
 // A job that has had outputs in an earlier launch is still held to that pace. Any other has learnt only its start-up.
 void end_start_up(const Case& now, Verdict& verdict) {
   Past& next = verdict.next;
@@ -143,7 +153,7 @@ void allow_for_other_work(const Case& now, Verdict& verdict) {
     verdict.findings.clear();
     verdict.second.reset();
     end_start_up(now, verdict);
-  } else if ((starts_up || (!has_outputs && all_work_through(now, finding.op))) &&
+  } else if ((starts_up || (!has_outputs && all_work_through(now, finding.op)) || is_dealt_in_rounds(now, finding)) &&
              incident.windows * kWindowLength < kLongestPhase) {
     for (Finding& each : verdict.findings) each.guessed = true;
   }

@@ -4,21 +4,24 @@
 #include "analysis/judge/confirmation.hpp"
 #include "analysis/judge/hierarchy.hpp"
 #include "analysis/judge/phases.hpp"
+#include "analysis/judge/sequential_test.hpp"
 #include "analysis/judge/stall.hpp"
 #include "analysis/judge/tcp_trouble.hpp"
+#include "analysis/judge/victims.hpp"
 #include "analysis/window/fetches.hpp"
 
 namespace holdup::analysis {
 namespace {
 
-// A frozen process that thaws may send its empty slices in time for the last window of its silence.
+// A frozen process that thaws may send its empty slices in time for the last windows of its silence.
 bool is_still_frozen(const Case& now) {
   const Incident& incident = now.before.incident;
   if (!incident.goes_on() || incident.finding.culprit.kind != Trouble::silent_worker) return false;
   const int id = incident.finding.culprit.worker;
   const Member& member = now.members.at(id);
-  return now.before.members[id].silent_slices > 0 && member.is_whole() && member.is_alive() &&
-         now.seen.workers[id].total(&WorkerSummary::events) == 0;
+  const WorkerFacts& worker = now.seen.workers[id];
+  const bool stood_still = now.before.members[id].silent_slices > 0 || worker.vitals.stopped_ns >= kPatience;
+  return stood_still && member.is_whole() && member.is_alive() && worker.total(&WorkerSummary::events) == 0;
 }
 
 // The quiet sources have given a whole batch, though they may be quiet again by the window's end.
@@ -47,17 +50,9 @@ bool is_a_sequel(const Case& now, const Finding& root, const Finding& accused) {
          incident.finding.culprit == root.culprit && root.evidence.value * kMillisecond > kTrustAfter * kWindowLength;
 }
 
-// A run or a wait that is overdue, off its core and at a host whose network is measured to be slow, waits for that.
-bool waits_for_the_network(const Case& now, const Finding& root, const Verdict& verdict) {
-  if (verdict.findings.empty() || verdict.fading || !is_measured_by_tcp(verdict.findings.front())) return false;
-  const Trouble kind = root.culprit.kind;
-  if (root.witness.first == kNobody || !root.cycle.empty() ||
-      (kind != Trouble::slow_worker && kind != Trouble::stalled))
-    return false;
-  const WorkerFacts& worker = now.seen.workers.at(root.witness.first);
-  const auto reaches = [&](PieceId way) { return now.share_a_machine(way, root.witness); };
-  return of_window(worker.vitals.cpu_ns.value_or(0) + time_stopped(worker, true).value_or(0)) < kExplains &&
-         std::ranges::any_of(verdict.findings.front().pieces, reaches);
+bool is_a_victim(const Case& now, const Finding& root, const Verdict& verdict) {
+  return !verdict.findings.empty() && !verdict.fading && is_measured_by_tcp(verdict.findings.front()) &&
+         waits_for_network(now, root, verdict.findings.front());
 }
 
 }  // namespace
@@ -81,7 +76,7 @@ void take_root(const Case& now, Verdict& verdict) {
     roots = {*last};
     roots.front().evidence.value += kWindowLength / kMillisecond;
   }
-  if (is_still_frozen(now) && !verdict.symptom.halted.empty()) {
+  if (is_still_frozen(now) && (!verdict.symptom.halted.empty() || verdict.symptom.is_slower())) {
     roots = {now.before.incident.finding};
     roots.front().evidence.value += kWindowLength / kMillisecond;
   }
@@ -96,7 +91,7 @@ void take_root(const Case& now, Verdict& verdict) {
       roots.empty())
     roots = {now.before.incident.finding};
   verdict.next.root.reset();
-  if (roots.empty() || waits_for_the_network(now, roots.front(), verdict)) return;
+  if (roots.empty() || is_a_victim(now, roots.front(), verdict)) return;
   // A message or a source may be held up for long behind a culprit that is still at work.
   const Trouble kind = roots.front().culprit.kind;
   const bool is_indirect = kind == Trouble::starved || (kind == Trouble::stalled && roots.front().cycle.empty());
@@ -139,8 +134,9 @@ void take_root(const Case& now, Verdict& verdict) {
   const bool says_little = root.evidence.typical == 0 || (stage != verdict.next.stages.end() && stage->second.restless);
   const auto is_the_reason = [&](const Track& track) {
     const Finding& known = track.finding();
+    const bool straggles = is_newly_gross(known) && track.quiet == 0 && track.age > 1 && known.overlaps(root);
     return track.accused && (known.op == root.op || !is_standing(known)) &&
-           (known.by_signs || known.evidence.measure == "tasks");
+           (known.by_signs || known.evidence.measure == "tasks" || straggles);
   };
   if (may_be_slow && says_little && std::ranges::any_of(verdict.next.tracks, is_the_reason)) return;
   for (Finding& finding : roots) find_cause(now, finding);

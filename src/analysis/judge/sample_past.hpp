@@ -14,22 +14,14 @@ struct KeyTally {
   MSGPACK_DEFINE(heavy, counted, load, stage_load)
 };
 
-// Fading sums of the records that the sources read and that a stage took, while none of its workers was flat out.
-struct Inflow {
-  std::int64_t read = 0, taken = 0;
-
-  MSGPACK_DEFINE(read, taken)
-};
-
 struct SamplePast {
   std::map<std::string, CallTree> usual;  // by operator, of the instances that were under no suspicion
-  std::map<std::string, Inflow> inflows;  // by keyed operator
   // Of the last verdict's culprit. `subject` stands for that, by numbers which no renumbering changes.
   std::uint64_t subject = 0;
   CallTree stacks;
   KeyTally keys;
 
-  MSGPACK_DEFINE(usual, subject, stacks, keys, inflows)
+  MSGPACK_DEFINE(usual, subject, stacks, keys)
 };
 
 }  // namespace holdup::analysis

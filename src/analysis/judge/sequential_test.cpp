@@ -90,6 +90,30 @@ void vote(const Case& now, const std::vector<const Finding*>& findings, Track& t
   if (track.names.size() > kNamesKept) track.names.resize(kNamesKept);
 }
 
+bool has_lost_its_signs(const Track& track) {
+  return track.with_signs >= kRateSteps && track.without_signs >= kLeastPast + track.usual_quiet;
+}
+
+// A worker that is idle waits for no core, so such a window says nothing. One that is still slow some steps after its
+// signs have gone has another fault.
+void follow_signs(const Case& now, const std::vector<const Finding*>& findings, Track& track) {
+  if (track.finding().culprit.kind != Trouble::slow_worker) return;
+  const auto shows_a_sign = [](const Finding* finding) {
+    return finding->by_signs || (is_in_machine(finding->cause) && finding->cause_part >= kAllowance &&
+                                 finding->excess + finding->off_path >= kAllowance / 2);
+  };
+  const auto is_at_work = [&](PieceId piece) { return now.members.at(piece.first).busy >= kAllowance; };
+  if (std::ranges::any_of(findings, shows_a_sign)) {
+    // One window's signs may be chance, so they take two to come back.
+    const bool was_long_gone = has_lost_its_signs(track) && track.usual_quiet == 0 && track.without_signs > kLeastPast;
+    track.without_signs = was_long_gone ? kLeastPast : 0;
+    if (is_in_machine(track.finding().cause)) track.with_signs = std::min(track.with_signs, kLasting) + 1;
+  } else if (std::ranges::any_of(track.finding().pieces, is_at_work)) {
+    track.without_signs = std::min(track.without_signs, kMostLessons) + 1;
+    if (track.without_signs > kLeastPast + track.usual_quiet + kRateSteps * now.span) track.with_signs = 0;
+  }
+}
+
 // Runs may be longer because they are larger, which records rule out.
 bool is_clearly_dearer(const Finding& suspect) {
   const std::string& measure = suspect.evidence.measure;
@@ -310,6 +334,13 @@ Ratio cost_of(const Finding& suspect, const Symptom& symptom) {
       standing + std::max(borne_out, suspect.culprit.is_accused() ? times(fresh, least_credit(suspect, symptom)) : 0));
 }
 
+bool has_lapsed(const Case& now, const Track& track) {
+  const Finding& finding = track.finding();
+  const bool is_milder = finding.culprit.is_accused() && !finding.is_fitful() &&
+                         track.milder >= std::max(kLeastPast, now.span) + track.usual_quiet;
+  return is_milder || has_lost_its_signs(track);
+}
+
 bool is_usual_spell(const Track& track, const Symptom& symptom, const Past& next) {
   const Finding& finding = track.finding();
   const bool as_usual =
@@ -342,6 +373,7 @@ void test_suspects(const Case& now, const Symptom& symptom, const std::vector<Fi
   }
   for (std::size_t i = 0; i < tracks.size(); ++i) {
     vote(now, findings[i], tracks[i]);
+    follow_signs(now, findings[i], tracks[i]);
     const Finding& finding = tracks[i].finding();
     // Pauses that others have too, at the same time, are noise before they have gone.
     Ratio pauses = 0;

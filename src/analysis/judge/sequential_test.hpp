@@ -21,6 +21,10 @@ void step_test(Nanos length, Ratio weight, int span, Ratio clear, Ratio& evidenc
 // Brings the tracks and the noise in `next` up to this window. `suspects` are in order of cost.
 void test_suspects(const Case& now, const Symptom& symptom, const std::vector<Finding>& suspects, Past& next);
 
+// Whether its fault seems to be over, though its test has not cleared it yet. Costs and the job's harm outlast a fault
+// by some steps, but vital signs are measured anew in each window.
+bool has_lapsed(const Case& now, const Track& track);
+
 // Virtual cores are slow in turn. Whether this is such a spell: in a flat-out job that is as fast as ever, or still
 // young in a job whose spells have passed by themselves before.
 bool is_usual_spell(const Track& track, const Symptom& symptom, const Past& next);

@@ -59,18 +59,25 @@ void time_runs(const OpUse& use, bool counted, bool named, Instance& instance) {
   instance.age = 0;
 }
 
+// A stage that is rare has no usual. A worker that is known to be slow is then set beside those that have finished.
+Instance usual_run(const Case& now, WorkerId id, const Stage& stage) {
+  if (stage.usual_cost > 0 || !now.accuses(PieceId(id, kNobody)))
+    return {stage.usual_cost, stage.usual_size, stage.usual_longest};
+  const Like like(stage);
+  return like.cost.values.empty() ? Instance() : Instance{like.cost.typical, like.size.typical, like.longest.typical};
+}
+
 void time_open_run(const Case& now, WorkerId id, const OpUse& use, Stage& stage) {
   const WorkerFacts& worker = now.seen.workers[id];
   const Nanos running = now.seen.running_for(worker) - worker.last().clock_uncertainty;
   Instance& instance = stage.instances.at(id);
   const bool timed = instance.cost > 0;
-  const std::int64_t cost = timed ? instance.cost : stage.usual_cost;
-  const Nanos longest = timed ? instance.longest : stage.usual_longest;
+  const Instance usual = timed ? instance : usual_run(now, id, stage);
+  const auto [cost, longest] = std::pair(usual.cost, usual.longest);
   if (cost == 0 || running <= times(longest, instance.age > 0 ? kOne : kNotable)) return;
   const std::int64_t size = stage.counts_records && worker.last().records > 0 ? worker.last().records * 1000
                             : is_taken_for_large(now, id, stage)              ? scale(running, 1'000'000, cost)
-                            : timed                                           ? instance.size
-                            : stage.counts_records                            ? stage.usual_size
+                            : timed || stage.counts_records                   ? usual.size
                                                                               : 1000;
   if (size == 0) return;
   instance.cost =

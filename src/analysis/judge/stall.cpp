@@ -108,6 +108,7 @@ class Stall : WaitGraph {
                                                           : 1]
           .push_back(root_of_waits(Trouble::silent_worker, static_cast<int>(id), kNobody, lacked));
     }
+    for (std::vector<Finding>& findings : found) doubt_if_cut_off(now_, findings);
     // Telemetry that stopped long before the job did says nothing of why.
     if (found[0].empty() && found[1].empty())
       return named_link().empty() && link_in_line().empty() && overdue_runs().empty() ? found[2] : found[1];

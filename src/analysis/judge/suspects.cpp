@@ -11,6 +11,7 @@
 #include "analysis/judge/slow_collectives.hpp"
 #include "analysis/judge/speeds.hpp"
 #include "analysis/judge/tcp_trouble.hpp"
+#include "analysis/judge/victims.hpp"
 
 namespace holdup::analysis {
 namespace {
@@ -206,6 +207,8 @@ std::vector<Finding> find_suspects(const Case& now, const Symptom& symptom, Past
   excuse_slow_wake_ups(now, symptom, suspects, next);
   if (!now.shows_loads()) std::erase_if(suspects, [](const Finding& f) { return f.cause == Cause::more_work; });
   find_tcp_trouble(now, symptom, suspects, next);
+  put_down_to_network(now, suspects);
+  std::erase_if(suspects, [](const Finding& f) { return is_measured_by_tcp(f) && f.excess == 0; });
   if (const auto network = find_slow_collectives(now, symptom, suspects, next)) suspects.push_back(*network);
   if (const std::optional<Finding> shrunk = find_shrunk_stage(now, symptom, next)) suspects.push_back(*shrunk);
   return suspects;

@@ -143,7 +143,7 @@ class TcpPlacer {
       take_ways([](const JudgedPair&) { return true; }, finding);
     } else if ((there > 1 && there > clear_there) || (elsewhere == 0 && is_accused(end))) {
       finding.culprit = {.kind = Trouble::slow_network, .host = host_name(end)};
-      finding.guessed = clear_elsewhere <= elsewhere;
+      finding.guessed = clear_elsewhere <= elsewhere && !was_sure(finding.culprit);
       take_ways([&](const JudgedPair& pair) { return ends_at(pair, end); }, finding);
       finding.both_ways = loses_at(end, &HostWay::from) && loses_at(end, &HostWay::to);
     } else {
@@ -166,6 +166,12 @@ class TcpPlacer {
   // Its pairs need not all show the trouble in every window.
   bool is_accused(WorkerId id) const {
     return now_.accuses(Culprit{.kind = Trouble::slow_network, .host = host_name(id)});
+  }
+  // Nor need the other pairs carry anything, once they have been seen to be clear.
+  bool was_sure(const Culprit& culprit) const {
+    return std::ranges::any_of(now_.before.tracks, [&](const Track& track) {
+      return track.finding().culprit == culprit && !track.finding().guessed;
+    });
   }
   bool ends_at(const JudgedPair& pair, WorkerId end) const {
     return host_name(pair.ways[0].from) == host_name(end) || host_name(pair.ways[0].to) == host_name(end);
@@ -213,6 +219,22 @@ class TcpPlacer {
   Pairs troubled_, clear_;
 };
 
+// After heavy losses TCP sends nothing for seconds. So the accused network still holds a job that stays halted, unless
+// the pairs that were in trouble have been seen to be well.
+const Finding* backed_off_network(const Case& now, const Symptom& symptom, std::span<const JudgedPair> pairs) {
+  if (symptom.halted.empty()) return nullptr;
+  for (const Track& track : now.before.tracks) {
+    const Finding& network = track.finding();
+    const auto has_recovered = [&](const JudgedPair& pair) {
+      return !pair.is_troubled() && std::ranges::count(network.pieces, PieceId(pair.ways[0].from, pair.ways[0].to)) > 0;
+    };
+    if (track.accused && track.quiet == 0 && is_measured_by_tcp(network) && network.cause == Cause::packet_loss &&
+        std::ranges::none_of(pairs, has_recovered))
+      return &network;
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 void find_tcp_trouble(const Case& now, const Symptom& symptom, std::vector<Finding>& suspects, Past& next) {
@@ -221,9 +243,12 @@ void find_tcp_trouble(const Case& now, const Symptom& symptom, std::vector<Findi
     const std::size_t way = pair.worse_way();
     return std::tuple(pair.is_troubled(), pair.loses[way] ? pair.past.resent[way] : 0, lengthening_of(pair));
   });
-  if (worst == pairs.end() || !worst->is_troubled()) return;
-  Finding finding = TcpPlacer(now, pairs, *worst).place();
+  const Finding* backed_off = backed_off_network(now, symptom, pairs);
+  const bool is_troubled = worst != pairs.end() && worst->is_troubled();
+  if (!is_troubled && backed_off == nullptr) return;
+  Finding finding = is_troubled ? TcpPlacer(now, pairs, *worst).place() : *backed_off;
   finding.excess = std::min(finding.excess, std::max(symptom.harm.value_or(0), next.harm.recent));
+  if (backed_off != nullptr) finding.excess = std::max(finding.excess, backed_off->excess);
   std::erase_if(suspects, [&](const Finding& other) {
     const auto [from, to] = other.witness;
     if (!other.culprit.in_network() || to == kNobody || now.members.at(from).host == now.members.at(to).host)
@@ -232,7 +257,7 @@ void find_tcp_trouble(const Case& now, const Symptom& symptom, std::vector<Findi
     return true;
   });
   finding.fresh = finding.since_start = finding.excess;
-  if (finding.excess > 0) suspects.push_back(std::move(finding));
+  suspects.push_back(std::move(finding));
 }
 
 // Buffers may hide a fault's harm for some seconds, so trouble becomes the usual only once it has lasted without any.

@@ -12,13 +12,16 @@
 
 namespace holdup::analysis {
 
-// Adds the suspect, if there is one. It replaces those that only the delays of messages between hosts had placed.
+// Adds the suspect, if there is one, though it may have no excess. It replaces those that only the delays of messages
+// between hosts had placed.
 void find_tcp_trouble(const Case& now, const Symptom& symptom, std::vector<Finding>& suspects, Past& next);
 
 void learn_tcp(const Case& now, bool well, Past& next);
 
+// A finding's cause outlasts the window that showed it, so only its measure says what its figures are.
+inline bool counts_lost_packets(const Finding& finding) { return finding.evidence.measure == "lost_per_mille"; }
 inline bool is_measured_by_tcp(const Finding& finding) {
-  return finding.evidence.measure == "round_trip_us" || finding.evidence.measure == "lost_per_mille";
+  return finding.evidence.measure == "round_trip_us" || counts_lost_packets(finding);
 }
 
 }  // namespace holdup::analysis

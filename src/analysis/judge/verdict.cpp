@@ -12,7 +12,6 @@
 #include "analysis/judge/lag.hpp"
 #include "analysis/judge/learning.hpp"
 #include "analysis/judge/limit.hpp"
-#include "analysis/judge/own_dependencies.hpp"
 #include "analysis/judge/phases.hpp"
 #include "analysis/judge/restarts.hpp"
 #include "analysis/judge/root.hpp"
@@ -20,6 +19,7 @@
 #include "analysis/judge/speeds.hpp"
 #include "analysis/judge/suspects.hpp"
 #include "analysis/judge/unseen_successors.hpp"
+#include "analysis/judge/victims.hpp"
 #include "analysis/judge/visits.hpp"
 #include "analysis/window/fetches.hpp"
 
@@ -71,6 +71,7 @@ void take_accused(const Case& now, Verdict& verdict) {
   for (const Track* track : accused) {
     Finding finding = track->finding();
     finding.cost = track->cost;
+    finding.has_lapsed = has_lapsed(now, *track);
     if (track != accused.front() && track->doubt > 0) continue;
     if (verdict.findings.empty() || finding.culprit.kind == verdict.findings.front().culprit.kind) {
       verdict.findings.push_back(finding);
@@ -187,7 +188,7 @@ Verdict reach_verdict(const Case& now) {
   acquit_hung_instances(verdict);
   put_down_to_work(suspects, verdict.findings);
   follow_losses(now, verdict);
-  put_down_to_network(now, verdict.findings);
+  put_down_to_servers(now, suspects, verdict.findings);
   count_restarts(now, verdict);
   if (verdict.findings.size() > kMostListed) verdict.findings.resize(kMostListed);
   for (const Finding& suspect : suspects) {

@@ -11,6 +11,7 @@
 //   hierarchy        the smallest things that explain that excess
 //   scale            a stage that has lost workers
 //   tcp_trouble      the hosts between which packets are lost or delayed
+//   victims          the workers that only wait for those, or for another process
 //   suspects         all of those, side by side
 //   sequential_test  whether it is more than noise, and costs enough to matter
 //   cause            why, and whether a restart helps

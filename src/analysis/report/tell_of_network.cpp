@@ -80,7 +80,7 @@ class NetworkTeller : Teller {
 
   // "TCP sends 8% of its packets from a to b again, against 0% between other hosts."
   std::string tcp_figures(const std::string& where) const {
-    const bool lossy = finding_.cause == Cause::packet_loss;
+    const bool lossy = counts_lost_packets(finding_);
     const auto figure = [&](std::int64_t value) {
       return lossy ? fmt::format("{:g}%", static_cast<double>(value) / 10) : duration(value * kMicrosecond);
     };
@@ -92,7 +92,7 @@ class NetworkTeller : Teller {
   }
 
   Words tcp_trouble() const {
-    const bool one_way = finding_.cause == Cause::packet_loss && !finding_.both_ways;
+    const bool one_way = counts_lost_packets(finding_) && !finding_.both_ways;
     const std::string& host = culprit_.host;
     if (culprit_.is_link()) {
       const std::string where =

@@ -104,7 +104,22 @@ class StallTeller : Teller {
                         located(now_, culprit_.to), finding_.detail.empty() ? ", and the way back" : "")};
   }
 
+  // Its only sources also take their workers' answers, and none of them tells a backlog.
+  bool may_hold_work_back() const {
+    return std::ranges::all_of(now_.seen.ids(), [&](WorkerId id) {
+      const Member& member = now_.members[id];
+      return !now_.seen.workers[id].vitals.backlog && (member.receives || member.usual_sent == 0);
+    });
+  }
+
   Words starved() const {
+    if (evidence_.measure == "waited_ms" && may_hold_work_back()) {
+      return {fmt::format("{} has given out no work for {}. The events do not show whether it lacks input or holds "
+                          "the work back.",
+                          culprit_.worker == kNobody ? "The job's driver" : capitalised_worker(now_, culprit_.worker),
+                          waited()),
+              "Check what feeds the job. If input is waiting there, take a thread dump of the driver."};
+    }
     if (culprit_.worker == kNobody) {
       return {fmt::format("The job's input has stopped or collapsed: its sources have given next to nothing for {}.",
                           waited()),

@@ -78,8 +78,8 @@ Words tell(const Teller& teller, const Finding& finding, std::span<const Hop> ch
 }  // namespace
 
 bool may_be_over(const Case& now, const Verdict& verdict, const Finding& finding) {
-  return &finding == verdict.findings.data() && verdict.fading && verdict.next.incident.windows > 2 && now.span == 1 &&
-         !verdict.symptom.is_slower();
+  return finding.has_lapsed || (&finding == verdict.findings.data() && verdict.fading &&
+                                verdict.next.incident.windows > 2 && now.span == 1 && !verdict.symptom.is_slower());
 }
 
 Words describe(const Case& now, const Verdict& verdict, const Finding& finding, std::span<const Hop> chain) {

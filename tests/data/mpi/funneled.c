@@ -1,11 +1,13 @@
-/* The main thread polls, and sends when another has done the work.  Usage: funneled beside|multiple|afterwards */
+/* The main thread polls, and sends when the work is done.  Usage: funneled HOW
+   Another thread works `beside` it, or it polls `afterwards`. The rest use MPI_THREAD_MULTIPLE: `multiple` is as
+   `beside`, `pool` has a thread that is older than MPI, and `alone` has no thread and only watches the clock. */
 #include <mpi.h>
 #include <pthread.h>
 #include <stdatomic.h>
 #include <string.h>
 #include <unistd.h>
 
-static atomic_int done;
+static atomic_int done = 1;
 
 static void* work(void* unused) {
   usleep(50000);
@@ -13,18 +15,29 @@ static void* work(void* unused) {
   return unused;
 }
 
+static void* serve(void* unused) {
+  for (;; usleep(100)) {
+    if (!done) work(NULL);
+  }
+  return unused;
+}
+
 int main(int argc, char** argv) {
-  const int afterwards = strcmp(argv[1], "afterwards") == 0, multiple = strcmp(argv[1], "multiple") == 0;
+  const int afterwards = strcmp(argv[1], "afterwards") == 0, beside = strcmp(argv[1], "beside") == 0;
+  const int pool = strcmp(argv[1], "pool") == 0, alone = strcmp(argv[1], "alone") == 0;
   int rank, level;
-  MPI_Init_thread(&argc, &argv, multiple ? MPI_THREAD_MULTIPLE : MPI_THREAD_FUNNELED, &level);
+  pthread_t thread;
+  if (pool) pthread_create(&thread, NULL, serve, NULL);
+  MPI_Init_thread(&argc, &argv, afterwards || beside ? MPI_THREAD_FUNNELED : MPI_THREAD_MULTIPLE, &level);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   for (int step = 0; step < 10; ++step) {
-    pthread_t thread;
+    const double begun = MPI_Wtime();
     done = 0;
-    pthread_create(&thread, NULL, work, NULL);
+    if (!pool && !alone) pthread_create(&thread, NULL, work, NULL);
     if (afterwards) pthread_join(thread, NULL);
     if (rank == 1) usleep(10000);
     for (int sent = 0, got = 0; !sent || !got;) {
+      if (alone) done = MPI_Wtime() > begun + 0.05;
       if (done && !sent++) MPI_Send(NULL, 0, MPI_INT, 1 - rank, step, MPI_COMM_WORLD);
       int there;
       MPI_Iprobe(1 - rank, step, MPI_COMM_WORLD, &there, MPI_STATUS_IGNORE);
@@ -32,7 +45,7 @@ int main(int argc, char** argv) {
       got |= there;
       usleep(200);
     }
-    if (!afterwards) pthread_join(thread, NULL);
+    if (!pool && !alone && !afterwards) pthread_join(thread, NULL);
   }
   return MPI_Finalize();
 }
