@@ -9,6 +9,8 @@ All labels are model-labelled. Every figure is of a replay or a simulation, and 
 | A fast start; 1027 | Paged for good. | The events cannot tell. The report says so, and does not page. |
 | 1311 with nothing told | Confirmed `starved`, and paged. | Fixed. After a long backlog it is `unknown`. |
 | 1185; evaluation under FSDP | Confirmed a rank at each save; drew a lead. | Fixed. |
+| "Slow operator", with `fine` and time lost, in a healthy Flink job | Counted an incident, and learnt nothing. | Fixed. |
+| `dask-long-task-has-seceded` | An earlier adapter recorded nothing of the task. | The same program under today's adapter had no confirmed `starved` in 74 reports, and no harmed second. The old trace still fails. |
 | 331, 332 | Advised a restart. | Fixed. |
 | 224, 334 | Confirms a host that is 1.7 to 1.8 times as slow, is on the path, and does slow the job. | That is true. Its place ahead of a slow stage is part 2. |
 | `user-pay-warm-up-*`, `user-sql-healthy-*` | Three standing leads each, beside `fine`, with no advice to restart. | Part 2. |
@@ -46,6 +48,11 @@ A habit could not accuse a worker, since a machine may stall punctually too. But
 
 The adapter knew the trained model by the identity of its first weight. FSDP swaps that weight between passes, so only an evaluation's first batch matched. It now goes by the module that holds the weight.
 
+## A limit that was not standing
+
+A newcomer's healthy job read "Slow operator" with `Health: fine` and "Lost: 17 s in this incident". That recording is lost. I rebuilt the job and drilled it twice, with and without checkpoints, and its limit was rightly standing in both.
+But the job marks no outputs, and in such a job no finding was standing once it had had a second phase, as it has if its start-up runs another operator. A script of that gave the newcomer's verdict and health. A stage that sets the pace by design is now standing in any phase (`Flow.AStageThatHasSetThePace*`). That this was the newcomer's cause is an inference.
+
 ## Noisy hosts (331, 332, 334)
 
 Three tests asked whether slowness passes among a job's machines. One is left: after *n* recoveries, up to two, a slowness of under 1 + *n* times with no measured cause must last 20 s before a restart is advised.
@@ -61,6 +68,11 @@ The one that is left is a fault's own advice, two seconds after it ended (340).
 For 332, a worker that now sleeps so much that it would be 1.5 times as slow with a core of its own is `blocked`, unless it waits for a core twice as long as it sleeps. In one real recording, two of the 16 windows of a mild rival changed to `blocked` for that.
 
 For 334, I let a spell of under twofold yield to any other gross finding. Three windows became right, and five named a bystander's stage, so it was dropped.
+
+## The simulator's false spells
+
+They had risen from 5.94 to 6.33 in a healthy hour, which is 46 and 49 spells, and within chance. Eight are confirmed. I read three of the jobs that have those. In two the outputs really stood still for seconds, and in one the job really had an outage. The other 41 spells are leads, and are left to part 2.
+On those 1,500 jobs (`--mixed --tell 50 --first-seed 170000000`), needless restarts fell from 3 to 1 with this work, and no other total changed.
 
 ## Tests that were changed
 

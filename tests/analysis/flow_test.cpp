@@ -156,6 +156,18 @@ TEST(FirstSeconds, AreForgottenOnceTheirPaceReturns) {
   EXPECT_THAT(job.play(52).back()["verdict"]["text"], Not(HasSubstr("first seconds")));
 }
 
+// It marks no outputs, and its scorers load a model for the first 6 s.
+TEST(Flow, AStageThatHasSetThePaceSinceTheStartUpIsStanding) {
+  Script script = Pipeline{.head_start = ms(900'000), .tells_backlog = false}.write(70);
+  for (WorkerId id = 1; id < 4; ++id) {
+    std::erase_if(script[id].lines, [](const Line& line) { return line.kind == Kind::output; });
+    for (Line& line : script[id].lines) {
+      if (line.kind == Kind::run && line.time < ms(6000)) line.label = script.op("load");
+    }
+  }
+  EXPECT_THAT(answers(reports(script, 70), 45), ElementsAre("fine slow_operator score standing"));
+}
+
 TEST(Flow, ABackfillIsHeldToItsCapacity) {
   const auto cost = [](WorkerId id, Nanos now) { return id == 2 && now > ms(15'000) ? ms(50) : ms(30); };
   const std::vector<Json> all =

@@ -88,9 +88,9 @@ void follow_incident(const Case& now, Verdict& verdict) {
       is_standing(finding) && !incident.standing && !incident.finding.overlaps(finding) &&
       !(finding.culprit.is_accused() && incident.finding.culprit.is_accused() && !is_other && is_it(finding));
   if (incident.began == 0 || !goes_on || newly_harmed || uncovered) {
-    incident = {.began = now.seen.spec.window,
-                .finding = finding,
-                .standing = verdict.in_recess || (is_standing(finding) && verdict.next.phase.longest == 0)};
+    // A machine that is slow from the start of a later phase may have become so then. A stage's design has not changed.
+    const bool was_always_so = is_standing(finding) && (finding.culprit.by_design || verdict.next.phase.longest == 0);
+    incident = {.began = now.seen.spec.window, .finding = finding, .standing = verdict.in_recess || was_always_so};
   }
   incident.unlike = is_otherwise_slow(incident.finding, finding) ? incident.unlike + 1 : 0;
   incident.unexplained = finding.culprit.kind == Trouble::unexplained;
