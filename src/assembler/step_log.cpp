@@ -16,7 +16,11 @@ constexpr Ration kJobsRation{60, 5 * kSecond}, kPeersRation{200, 200 * kMillisec
 constexpr std::size_t kLongestWaitsTold = 3;
 constexpr Nanos kLeastTimeTold = 10 * kMillisecond;
 
-std::string spell_seconds(Nanos time) { return fmt::format("{:.2f} s", static_cast<double>(time) / kSecond); }
+bool tells_all() { return spdlog::should_log(spdlog::level::debug); }
+
+std::string spell_seconds(Nanos time) {
+  return fmt::format("{:.{}f} s", static_cast<double>(time) / kSecond, tells_all() ? 4 : 2);
+}
 
 }  // namespace
 
@@ -74,7 +78,7 @@ void StepLog::write(std::string_view state) {
   told_at_ = since_;
   const auto time = context_.roll.time();
   const Nanos lateness = (time ? time->now : context_.loop.wall()) - window_start(window_ + 1);
-  if (lateness < kLateAfter || !take_ration()) return;
+  if (!tells_all() && (lateness < kLateAfter || !take_ration())) return;
 
   std::string line =
       fmt::format("window {} of job {:?} {} {} after its close", window_, job_, state, spell_seconds(lateness));

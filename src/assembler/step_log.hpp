@@ -2,6 +2,7 @@
 //
 // The work is a sequence of named steps, which may repeat. It is logged as one line, and only if it ends late or is
 // stuck. A job that stays late, or thousands that are late at once, would flood the log, so lines are rationed.
+// At the level `debug`, every window has its lines.
 #pragma once
 
 #include "assembler/arrivals.hpp"

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/descriptor.hpp"
+#include "synth/job.hpp"
 
 namespace holdup::synth {
 namespace {
@@ -50,6 +51,20 @@ void ProgressLog::add(WorkerId worker, Nanos time, const Progress& progress) {
       machine.idle_ms, machine.steal_ms);
   const std::scoped_lock lock(mutex_);
   file_ << line << '\n' << std::flush;
+}
+
+void ProgressLog::on_acknowledged(void* context, WorkerId worker, WindowId window, std::uint64_t /*events*/) {
+  ProgressLog& log = *static_cast<ProgressLog*>(context);
+  const std::scoped_lock lock(log.mutex_);
+  auto& [last, at] = log.last_acknowledged_[worker];
+  if (window < last) return;
+  if (window > last && last != 0) {
+    log.file_ << fmt::format(R"({{"worker":{},"window":{},"acknowledged_ms":{}}})", worker, last,
+                             (at - window_start(last + 1)) / kMillisecond)
+              << '\n';
+  }
+  last = window;
+  at = unix_now();
 }
 
 }  // namespace holdup::synth

@@ -1,7 +1,8 @@
-// The real job's own account of how it fares, to check a cluster's reports against. Nothing in it comes from holdup.
+// The real job's own account of how it fares, to check a cluster's reports against. It has nothing of holdup's analysis.
 #pragma once
 
 #include <fstream>
+#include <map>
 #include <mutex>
 #include <vector>
 
@@ -31,10 +32,13 @@ class ProgressLog {
 
   // `time` counts from the job's start.
   void add(WorkerId worker, Nanos time, const Progress& progress);
+  // As holdup_options::on_acknowledged, with a log as `context`. It adds when each window's last segment was.
+  static void on_acknowledged(void* context, WorkerId worker, WindowId window, std::uint64_t events);
 
  private:
   std::mutex mutex_;
   std::ofstream file_;
+  std::map<WorkerId, std::pair<WindowId, Nanos>> last_acknowledged_;
 };
 
 }  // namespace holdup::synth

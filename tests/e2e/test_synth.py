@@ -159,7 +159,7 @@ def test_the_others_wait_for_a_dead_worker_and_it_comes_back(victim: int, tmp_pa
 
     def seconds(worker: int) -> list[Json]:
         lines = log.read_text().split("\n")[:-1] if log.exists() else []
-        return [entry for entry in map(json.loads, lines) if entry["worker"] == worker]
+        return [entry for entry in map(json.loads, lines) if entry["worker"] == worker and "outputs" in entry]
 
     try:
         wait_for(lambda: any(entry["outputs"] for entry in seconds(5)), "outputs")

@@ -1,24 +1,17 @@
 """What the real job says of itself, in the files of `holdup synth --log`. Times are in seconds from its start."""
 
-import gzip
-import json
 import math
 from collections import defaultdict
 from collections.abc import Iterable
-from pathlib import Path
 from statistics import median
 
-from local_cluster import Json
+from records import Json
 
 HARMED = 1.2  # times the usual latency
+BEFORE_S = 7  # within the rest between two faults, once the job has recovered
 # A machine is ill in a second when one of these is both so large, and so many times the median machine's.
 ILL_MS, ILL_RATIO = 50, 2.5
 SYMPTOMS = ("steal_ms", "held_off_ms", "flight_ms", "sent_flight_ms")
-
-
-def read_lines(path: Path) -> Iterable[Json]:
-    with gzip.open(path, "rt") if path.suffix == ".gz" else path.open() as lines:
-        yield from (json.loads(line) for line in lines if line.endswith("\n"))
 
 
 class Witness:
@@ -41,15 +34,10 @@ class Witness:
         self.usual_latency_s = median(latency for due, latency in self.latencies.items() if due < healthy_s)
 
     def harm(self, begin_s: float, end_s: float) -> float:
-        """The latency of the outputs that were under way, as a multiple of the usual."""
+        """The latency of the outputs that were under way, as a multiple of that in the seconds before."""
+        before = [took for due, took in self.latencies.items() if begin_s - BEFORE_S < due + took < begin_s - 1]
         under_way = [latency for due, latency in self.latencies.items() if begin_s < due + latency and due < end_s]
-        return median(under_way) / self.usual_latency_s if under_way else math.inf
-
-    def stop(self, begin_s: float, end_s: float) -> tuple[float, float]:
-        """The longest time without an output that overlaps these."""
-        times = sorted(due + latency for due, latency in self.latencies.items())
-        gaps = [(a, b) for a, b in zip(times, [*times[1:], math.inf]) if a < end_s and b > begin_s]
-        return max(gaps, key=lambda gap: gap[1] - gap[0])
+        return median(under_way) / median(before or [self.usual_latency_s]) if under_way else math.inf
 
     def illness(self, worker: int, begin_s: float, end_s: float) -> Json:
         """The symptoms in which the worker's machine stood out, at their worst."""
