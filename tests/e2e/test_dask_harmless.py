@@ -55,7 +55,6 @@ def operators(tmp_path_factory: pytest.TempPathFactory) -> list[dict[str, list[s
     return list(json.loads((tmp_path / "dask/names.out").read_text()))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tenant's name cannot be told from a stage's")
 def test_tasks_whose_keys_name_a_tenant_share_an_operator(operators: list[dict[str, list[str]]]) -> None:
     assert operators[0]["for each tenant"] == operators[1]["for each tenant"]
 

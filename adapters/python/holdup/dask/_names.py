@@ -4,7 +4,8 @@ Dask makes a task's key from its function's name. For a callable object it uses 
 every task that wraps or fuses that one inherits the text. So a key's prefix is used only if it is a plain word, and no
 callable in the task could have written it. Otherwise the name is that of a class or a function.
 
-A program may also put a round or a date into its keys. No such stage would recur, and so none would have a usual pace.
+A program may also put a round, a date or a tenant into its keys. No such stage would recur, and so none would have a
+usual pace.
 """
 
 from __future__ import annotations
@@ -15,6 +16,7 @@ import gc
 import inspect
 import itertools
 import re
+import threading
 import zlib
 from collections.abc import Iterable, Iterator
 from types import FunctionType, GetSetDescriptorType, MethodType
@@ -27,12 +29,35 @@ _MOST_PARTS, _WIDEST = 2000, 200
 _MOST_PREFIXES, _MOST_IN_FAMILY = 4096, 8
 
 
+class _Words:
+    """The prefixes that the same code has run under. A stage's comes back after the others, and a tenant's does not."""
+
+    def __init__(self, code: str) -> None:
+        self._shared = f"* ({code})"
+        self._names: dict[str, str] = {}
+        self._latest: collections.deque[str] = collections.deque(maxlen=_MOST_IN_FAMILY)
+        self._lock = threading.Lock()
+
+    def name(self, prefix: str) -> str:
+        with self._lock:
+            if prefix in self._latest:
+                self._latest.remove(prefix)
+            else:
+                is_a_stage = prefix in self._names or len(self._names) < _MOST_IN_FAMILY
+                self._names[prefix] = prefix if is_a_stage else self._shared
+                if len(self._names) > _MOST_PREFIXES:
+                    del self._names[next(each for each in self._names if each not in self._latest)]
+            self._latest.append(prefix)
+            return self._names[prefix]
+
+
 class Names:
     """Prefixes that differ only in numbers and run the same code are a family. A large family is one operator."""
 
     def __init__(self) -> None:
-        self._names: dict[tuple[str, type], str] = {}
+        self._names: dict[tuple[str, type], str | _Words] = {}
         self._families: dict[tuple[str, ...], set[str]] = {}
+        self._words: dict[tuple[str, ...], _Words] = {}
 
     def of(self, prefix: str, run_spec: object) -> str:
         kind = prefix, type(run_spec)  # an alias or a constant may have a stage's prefix
@@ -41,10 +66,12 @@ class Names:
                 self._names = {}
             if len(self._families) >= _MOST_PREFIXES:
                 self._families = {}
+            if len(self._words) >= _MOST_PREFIXES:
+                self._words = {}
             name = self._names[kind] = self._make(prefix, run_spec)
-        return name
+        return name.name(prefix) if isinstance(name, _Words) else name
 
-    def _make(self, prefix: str, run_spec: object) -> str:
+    def _make(self, prefix: str, run_spec: object) -> str | _Words:
         if (kind := type(run_spec).__name__) in ("Alias", "DataNode"):  # it has the key of a task that was replaced
             return kind.lower()
         callables = [part for part in _parts_of(run_spec) if callable(part) and not _is_wrapper(part)]
@@ -57,7 +84,10 @@ class Names:
         code = [*(each.__name__ for each in authors + nameless), *names, "task"]
         if not authors and _PLAIN.fullmatch(prefix):
             shape = _NUMBER.sub("*", prefix)
-            return f"{shape} ({code[0]})" if self._is_large((shape, *sorted(set(code))), prefix) else prefix
+            if self._is_large((shape, *sorted(set(code))), prefix):
+                return f"{shape} ({code[0]})"
+            # A library's function, such as the one that runs a fused task, may do any work.
+            return self._words.setdefault(tuple(sorted(set(code))), _Words(code[0])) if is_the_jobs else prefix
         if self._is_large(("", *sorted(set(code))), prefix):
             return f"{code[0]} #*"
         # Stages that Dask tells apart must not be compared. One byte does that, and cannot give the text away.
