@@ -82,9 +82,9 @@ class Spark:
             options += ["--conf", f"{key}={value}"]
         return self.start(name, "spark-submit", *options, *program, on=on)
 
-    def python(self, name: str, *arguments: object) -> subprocess.Popen[bytes]:
+    def python(self, name: str, *arguments: object, on: Sequence[str] = ()) -> subprocess.Popen[bytes]:
         """Runs a program that starts Spark itself."""
-        return self.start(name, self._environment["PYSPARK_PYTHON"], *arguments)
+        return self.start(name, self._environment["PYSPARK_PYTHON"], *arguments, on=on)
 
     def orders(self, mode: str = "batch", work: str = "sleep") -> list[object]:
         return ["--class", "holdup.jobs.Orders", JOBS, self.faults, mode, work]

@@ -181,10 +181,6 @@ def test_a_program_that_embeds_python_outlives_its_traceback(bench: Bench) -> No
     assert not last["missing"]
 
 
-UNWINDING_IS_UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the error may yet be caught")
-STATUS_IS_UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Python tells no hook its exit status")
-
-
 @pytest.mark.parametrize(
     "failing, succeeding",
     [
@@ -192,10 +188,10 @@ STATUS_IS_UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason=
         ("1 / 0", "keeps_an_error()"),
         ("1 / 0", "list(keeps_an_error_in_a_generator())"),
         ("atexit.register(MPI.Finalize); 1 / 0", "atexit.register(MPI.Finalize)"),
-        pytest.param("sys.exit(1)", "thinks_again()", marks=STATUS_IS_UNSEEN),
-        pytest.param("try: 1 / 0\n    finally: MPI.Finalize()", "MPI.Finalize()", marks=UNWINDING_IS_UNSEEN),
+        ("sys.exit(1)", "thinks_again()"),
+        ("raise SystemExit('no input')", "MPI.Finalize()"),
     ],
-    ids=["traceback", "kept", "generator", "atexit", "status", "finally"],
+    ids=["traceback", "kept", "generator", "atexit", "status", "message"],
 )
 def test_a_rank_that_raises_is_missing_while_the_others_go_on(bench: Bench, failing: str, succeeding: str) -> None:
     script = f"""import atexit, sys
@@ -227,6 +223,29 @@ sys.stdin.read()  # rank 0's is open
         first = bench.cluster.wait_for_report(bench.job, lambda report: any(w.get("ended") for w in report["workers"]))
         later = bench.cluster.wait_for_report(bench.job, lambda report: report["window"] > first["window"] + 1)
     assert later["missing"] == [{"worker": 2, "reason": "silent"}]
+
+
+@pytest.mark.parametrize("clause, listed", [("finally", [{"worker": 2, "reason": "silent"}]), ("except Exception", [])])
+def test_a_rank_that_finalizes_amid_an_exception_ends_only_if_it_survives_that(
+    bench: Bench, clause: str, listed: list[dict[str, object]]
+) -> None:
+    script = f"""import sys
+from mpi4py import MPI
+if MPI.COMM_WORLD.rank == 2:
+    try: 1 / 0
+    {clause}: MPI.Finalize()
+sys.stdin.read()  # rank 0's is open
+"""
+    environment = os.environ | SETTINGS | ON_THIS_MACHINE | recording(bench.job, bench.cluster.address)
+    command = ["timeout", "-k", "5", "100", *OPEN_MPI, "-n", "3", PYTHON, "-c", script]
+    with subprocess.Popen(command, env=environment, stdin=subprocess.PIPE):
+        first = bench.cluster.wait_for_report(bench.job, lambda report: any(w.get("ended") for w in report["workers"]))
+        later = bench.cluster.wait_for_report(bench.job, lambda report: report["window"] > first["window"] + 1)
+    assert not later["missing"] and [w["worker"] for w in later["workers"] if w.get("ended")] == [1]
+    last = bench.cluster.wait_for_report(
+        bench.job, lambda report: report["missing"] or all(w.get("ended") for w in report["workers"])
+    )
+    assert last["missing"] == listed
 
 
 def test_job_runs_without_the_recorder(bench: Bench) -> None:

@@ -13,6 +13,7 @@ from pathlib import Path
 
 import pytest
 from conda_forge import conda
+from endings import HOLDUP_RUN
 from local_cluster import BINARY, ROOT, Cluster, Json, wait_for
 from local_spark import PLUGIN, THREE_EXECUTORS, Spark
 from matching import wait_for_event
@@ -230,6 +231,15 @@ def test_a_python_program_that_starts_spark_ends_only_if_it_succeeds(
         spark.python(name := f"{how}-{status}", ROOT / "tests/data/spark/standalone.py", name, PLUGIN, status, how)
         last = shared_cluster.wait_for_report(name, is_over, PATIENCE_S)
     assert last["missing"] == [{"worker": 0, "reason": "silent"}] * status
+
+
+def test_the_launcher_tells_of_a_python_program_that_fails_long_after_it_has_stopped_spark(
+    shared_cluster: Cluster, tmp_path: Path
+) -> None:
+    with Spark(tmp_path, shared_cluster.environment, OLDER) as spark:
+        spark.python("late", ROOT / "tests/data/spark/standalone.py", "late", PLUGIN, 1, "late", on=HOLDUP_RUN)
+        last = shared_cluster.wait_for_report("late", lambda report: report["missing"], PATIENCE_S)
+    assert {"worker": 0, "reason": "silent"} in last["missing"]
 
 
 @pytest.mark.parametrize(

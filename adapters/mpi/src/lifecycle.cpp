@@ -115,6 +115,34 @@ void leave() {
   }
 }
 
+int finalize(PythonState state) {
+  bool waits = false;
+  if (const std::unique_ptr<Rank> rank{recording.rank.exchange(nullptr)}) {
+    rank->activity.take_back_worker();
+    // Nobody knows yet whether such a rank has failed, so it has not ended while it waits for the others.
+    waits = state == PythonState::unwinding;
+    if (waits) {
+      holdup_wait(recording.worker, HOLDUP_NO_OP);
+    } else if (state == PythonState::running) {
+      holdup_end_in_doubt(recording.job, recording.worker);
+    } else {
+      state == PythonState::raised ? holdup_abandon(recording.worker) : holdup_end(recording.worker);
+    }
+  }
+  const int code = PMPI_Finalize();
+  if (waits) holdup_end_in_doubt(recording.job, recording.worker);
+  leave();
+  return code;
+}
+
+bool is_put_off = false;
+
+void finalize_at_exit(int status, void* /*unused*/) {
+  using holdup::client::Exit;
+  if (!is_put_off) return;
+  finalize(holdup::client::exit_with(status) == Exit::failure ? PythonState::raised : PythonState::exiting);
+}
+
 }  // namespace
 
 int MPI_Init(int* argc, char*** argv) { return initialized(PMPI_Init(argc, argv), HOLDUP_CALL_SITE); }
@@ -125,11 +153,9 @@ int MPI_Init_thread(int* argc, char*** argv, int required, int* provided) {
 }
 
 int MPI_Finalize() {
-  if (const std::unique_ptr<Rank> rank{recording.rank.exchange(nullptr)}) {
-    rank->activity.take_back_worker();
-    python_has_raised() ? holdup_abandon(recording.worker) : holdup_end(recording.worker);
-  }
-  const int code = PMPI_Finalize();
-  leave();
-  return code;
+  const PythonState state = python_state();
+  // mpi4py finalizes as the interpreter's last act. The handler that is registered last is the first that `exit` runs.
+  is_put_off = !is_put_off && state == PythonState::exiting && recording.rank.load() != nullptr &&
+               on_exit(finalize_at_exit, nullptr) == 0;
+  return is_put_off ? MPI_SUCCESS : finalize(state);
 }

@@ -1,6 +1,8 @@
 #include "python.hpp"
 
+#include <cerrno>
 #include <memory>
+#include <string_view>
 
 // Of Python's stable ABI, but for PyGILState_Check, which Python 2 lacks. They are null in any other process.
 extern "C" {
@@ -16,6 +18,7 @@ struct PyMethodDef {
 [[gnu::weak]] void Py_DecRef(PyObject*);
 [[gnu::weak]] void Py_GetArgcArgv(int*, wchar_t***);
 [[gnu::weak]] void PyErr_Clear();
+[[gnu::weak]] void PyErr_GetExcInfo(PyObject**, PyObject**, PyObject**);
 [[gnu::weak]] PyObject* PyErr_Occurred();
 [[gnu::weak]] int PyGILState_Check();
 [[gnu::weak]] int PyGILState_Ensure();
@@ -78,6 +81,14 @@ int register_at_exit(void* /*unused*/) {
   return 0;
 }
 
+// Its traceback is null or None while there is none.
+bool handles_an_exception() {
+  PyObject *type = nullptr, *value = nullptr, *traceback = nullptr;
+  PyErr_GetExcInfo(&type, &value, &traceback);
+  const Object owned[] = {Object(type), Object(value), Object(traceback)};
+  return traceback != nullptr && PyObject_Not(traceback) == 0;
+}
+
 // A program that only embeds Python gives it no command line, and may go on after a traceback.
 bool is_a_python_program() {
   if (PyGILState_Check == nullptr || Py_GetArgcArgv == nullptr || Py_IsInitialized() == 0) return false;
@@ -97,13 +108,21 @@ void watch_python() {
 
 // The program's own `atexit` functions run before ours, and may finalize. Another thread could keep Python's lock for
 // ever, so only a thread that seems to hold it looks. It still takes it, as subinterpreters make every thread seem to.
-bool python_has_raised() {
-  if (is_watched && Py_IsInitialized() != 0 && PyGILState_Check() != 0) {
+PythonState python_state() {
+  if (!is_watched) return PythonState::none;
+  bool unwinds = false;
+  if (Py_IsInitialized() != 0 && PyGILState_Check() != 0) {
     const int state = PyGILState_Ensure();
-    if (PyErr_Occurred() == nullptr) look_for_a_traceback();
+    if (PyErr_Occurred() == nullptr) {
+      look_for_a_traceback();
+      unwinds = handles_an_exception();
+    }
     PyGILState_Release(state);
   }
-  return has_raised;
+  if (has_raised) return PythonState::raised;
+  // A program that embeds Python may go on after it has shut that down.
+  if (!std::string_view(program_invocation_short_name).starts_with("python")) return PythonState::none;
+  return Py_IsInitialized() == 0 ? PythonState::exiting : unwinds ? PythonState::unwinding : PythonState::running;
 }
 
 }  // namespace holdup::mpi
