@@ -13,13 +13,25 @@ Each has a paragraph of its own, so that changes to two of them merge. When you 
 
 **331, 332, 334, 224.** Noisy hosts drew advice to restart. [Fixed](../needless-pages.md), with `accuracy_331_a_deep_spell`, `accuracy_331_after_one_recovery` and `Causes.NorIsOneThatWaitsLonger*`. A host that really slows the job is still confirmed, which is true. That it can be named ahead of a slow stage (`accuracy_open_334_*`) is part 2.
 
+**343, 1028.** Small or gradual losses became the baseline. [Fixed](../all-clears-and-doubts.md), with `Drift.*` and `NoBacklog.NorIsOneThatSlowsOverFarLonger`. A loss that nothing accounts for is told, and does not page.
+
+**344.** Its lost sinks were fixed as 1195, and its cut by `test_a_cut_that_idles_half_of_a_stage_gets_no_all_clear`. [The events cannot tell](../all-clears-and-doubts.md) a slow fetch with no backlog or timestamps from less input. From a third on that is `unknown`, and below that the all-clear gives the fall and says that a slow fetch would not show. A stop under high availability has not been run; it would page, and is no all-clear.
+
+**348, 1242.** A failed mpi4py rank or PySpark program seemed to end cleanly. [Fixed](../all-clears-and-doubts.md) for mpi4py, with the cases `status` and `message` of `test_a_rank_that_raises_*`, and `test_a_rank_that_finalizes_amid_an_exception_*`. For PySpark, a late failure or an old kernel needs `holdup run`, as in 1064 (`test_the_launcher_tells_of_a_python_program_*`).
+
 **924, 1015, 1198, 1262.** Drains did not end. Fixed, as [the peers that stay decide](../drains.md). Their expected failures in `UnsoundDisks` and `PinOnADiskThatHangs` now pass.
+
+**960, 963.** A stream got all-clears beside a millisecond more of latency, or beside pauses that no path meets. The all-clear [no longer claims](../all-clears-and-doubts.md) a latency that was not measured, and gives any marked rise (`Doubts.AnAllClear*`). Neither culprit is named, which is left to part 2, with `accuracy_open_960_*` and `accuracy_open_963_*`.
+
+**1002.** A Flink service that hung from a TaskManager's first request got all-clears. [Fixed](../all-clears-and-doubts.md) by a new measurement, with `Doubts.RequestsThatHaveNeverBeenAnswered*` and `test_the_wait_for_a_task_managers_first_answer_*`.
 
 **1027.** Accumulated gradients paged. The events cannot tell them from repeated work unless outputs count records, and [the report now says so and does not page](../needless-pages.md), with `Batches.ThoseThatGrowByVeryManyRuns*`.
 
 **1067.** More than a slice's stated limit could be acknowledged. Fixed, by [stating the limit that holds](1067-a-slices-limit-is-each-holders.md). `SliceLimit.*` reaches it.
 
 **1102, 1104, 1110, 1112.** Vouches were listed without need. [Fixed](../one-rule-for-complete.md), as the matching and the doubts are gone. `Coordinated.AFailoverCostsOnlyTheWindowsInWhichTheCoordinatorIsMissing` and `Attend.AVouchThatAClocksJumpHasMovedIsNotOwedAgain` check it.
+
+**1121.** Dask keys that name a tenant hid a slowdown. [Fixed](../all-clears-and-doubts.md), with `test_tasks_whose_keys_name_a_tenant_share_an_operator`.
 
 **1161.** The cluster was Healthy beside pins with one copy. Fixed, as [a pin is kept twice or not at all](../pins-twice-or-not-at-all.md), with `Overfull.*` and `FullShelf.StatusCountsThePinsThatNoOtherQuotaHasRoomFor`.
 
@@ -37,7 +49,7 @@ Each has a paragraph of its own, so that changes to two of them merge. When you 
 
 **1191.** The search of stacks for `exit` could crash a job, or ignore `holdup_end`. Fixed by deleting it, with `Program.AnEndCountsWhateverTheStackHolds`.
 
-**1350.** A Flink job of independent pipelines that loses a TaskManager for good has the health `unknown`, and only warns. 0.5.0 does the same. Open.
+**1350.** A Flink job of independent pipelines that loses a TaskManager for good has the health `unknown`, and only warns. 0.5.0 does the same. [Fixed](../all-clears-and-doubts.md), with `Doubts.AJobThatHasLostSomeOfItsIndependentPipelinesIsHarmed`.
 
 **1304.** After an upgrade or a change of token, healthy jobs are reported as crashed, and page. [Fixed](../how-a-process-ends.md), with `test_a_job_that_the_cluster_refuses_does_not_page_and_why_says_so`. A job now also [follows a change of token](../credentials.md).
 
@@ -130,7 +142,7 @@ These are open, the worst of each kind first.
 
 | bug | what is left |
 |---|---|
-| 343, 344, 348, 960, 963, 1002, 1064, 1121, 1242 | False all-clears or clean ends: small or gradual losses, 344's cut in SQL and its stop under high availability, mpi4py's `sys.exit` and `finally`, a Flink service that hangs from its first request, and Dask keys that name a tenant. |
+| 1064 | A failure after a job's close reads as a clean end without `holdup run`. |
 | 331, 332, 334 to 337, 339 to 342, 345, 346, 519, 812, 964, 965, 977, 1027, 1040, 1185 | Wrong or late answers, and pages for healthy jobs. Two of 96 traces miss the bar. 1185 is [fixed for work that is marked](../planned-work.md). |
 | 1244 | Very short Dask tasks with keys of their own are slowed, which has no expected failure. |
 | 1120 | A closed standard stream looks open. |

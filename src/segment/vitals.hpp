@@ -47,7 +47,9 @@ struct Vitals {
   Sign reply_ns;     // the mean time in which its asynchronous requests to an outside system were lately answered
   // The job's checkpoints that have failed since the last that completed, and those of them that could not be stored.
   Sign failed_checkpoints, unstored_checkpoints;
-  Sign state_ns;      // it ran in its state store, as samples of its stack show
+  Sign state_ns;  // it ran in its state store, as samples of its stack show
+  // How long its oldest asynchronous request has waited, while it knows of no answer to compare that with.
+  Sign unanswered_ns;
   std::string frame;  // where its code was, as `Class.method`; empty if unavailable
   Samples samples;    // they have a section of their own
   // So have these, which are its process's. One worker of the process has them, in the last slice of each window.
@@ -85,7 +87,8 @@ inline constexpr auto kSigns = std::to_array<SignField>({{"sampled_ns", &Vitals:
                                                          {"reply_ns", &Vitals::reply_ns, true},
                                                          {"failed_checkpoints", &Vitals::failed_checkpoints, true},
                                                          {"unstored_checkpoints", &Vitals::unstored_checkpoints, true},
-                                                         {"state_ns", &Vitals::state_ns}});
+                                                         {"state_ns", &Vitals::state_ns},
+                                                         {"unanswered_ns", &Vitals::unanswered_ns, true}});
 
 constexpr std::uint32_t sign_number(Sign Vitals::*member) {
   std::uint32_t number = 0;

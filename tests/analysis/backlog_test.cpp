@@ -1,7 +1,6 @@
 // What a source's backlog tells: whether the job has less to do, or fails to do it.
 #include "analysis/job_matchers.hpp"
 #include "analysis/numbers.hpp"
-#include "analysis/open_bugs.hpp"
 
 namespace holdup::analysis {
 namespace {
@@ -124,7 +123,7 @@ TEST(NoBacklog, AFetchThatSlowsLittleByLittleIsNotFine) {
 TEST(NoBacklog, NorIsOneThatSlowsOverFarLonger) {
   const auto fetch = [](WorkerId, Nanos now) { return ms(99) + now / 18'000; };
   const Reading reading{.gap = Reading::from(ms(100), ms(100)), .fetch = fetch, .tells_backlog = false};
-  EXPECT_OPEN_BUG(1028, reading.play(1800).back()["health"]["state"], Not("fine"));
+  EXPECT_THAT(reading.play(1800).back()["health"]["state"], Not("fine"));
 }
 
 // It halves over a minute, and returns over the next.

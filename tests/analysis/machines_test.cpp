@@ -44,7 +44,20 @@ TEST(Machines, AThrottledExecutorIsNamedBeforeAnyOfItsTasksHasEnded) {
            : id == 2 ? Vitals{.cpu_ns = ms(40), .run_queue_ns = ms(60), .throttled_ns = ms(60)}
                      : Vitals{.cpu_ns = ms(98), .run_queue_ns = ms(2)};
   });
-  EXPECT_THAT(places_named(reports(script, 8), 3), ElementsAre("slow_worker host-2 executor-2 2 cpu_quota"));
+  const std::vector<Json> all = reports(script, 8);
+  EXPECT_THAT(places_named(all, 3), ElementsAre("slow_worker host-2 executor-2 2 cpu_quota"));
+  EXPECT_THAT(places_named(all, 0), testing::Not(testing::Contains("none")));
+}
+
+// Its threads wait for a core no longer than the others', as they crowd each other less.
+TEST(Machines, AQuotaIsFoundAmongProcessesThatAreAllCrowded) {
+  const auto is_throttled = [](WorkerId id, Nanos now) { return id / 2 == 1 && now >= kMachineChanges; };
+  Script script = computing([&](WorkerId id, Nanos now) { return is_throttled(id, now) ? ms(22) : ms(20); }).write(20);
+  place_in_pairs(script, 8);
+  sign_slices(script, 20, [&](WorkerId id, Nanos now) {
+    return Vitals{.cpu_ns = ms(60), .run_queue_ns = ms(35), .throttled_ns = is_throttled(id, now) ? ms(30) : 0};
+  });
+  EXPECT_THAT(places_named(reports(script, 20), 16), ElementsAre("slow_worker h0 p1 cpu_quota"));
 }
 
 // All wait for a core for a third of their time. Then the threads of p1 take turns at being the one that lacks it.

@@ -63,6 +63,13 @@ struct Training {
 
 TcpFigures queued_at_two(WorkerId from, WorkerId to) { return from == 2 || to == 2 ? kQueued : kSound; }
 
+TEST(TcpTrouble, LossesThatThePaceDoesNotShowYetLeaveNoAllClear) {
+  const auto lossy = [](WorkerId from, WorkerId to) { return from == 2 || to == 2 ? kLossy : kSound; };
+  const Training training{.faulty = lossy, .delay = 0};
+  EXPECT_THAT(training.places(), ElementsAre("unknown"));
+  EXPECT_THAT(training.last_verdict()["text"], HasSubstr("TCP loses 10% of its packets"));
+}
+
 TEST(TcpTrouble, AQueueAtOneCardIsThatHostsAmongFewHostsOrMany) {
   for (const WorkerId hosts : {3, 4, 24})
     EXPECT_THAT((Training{queued_at_two, hosts}.places()), ElementsAre("slow_network h2")) << hosts;

@@ -140,9 +140,31 @@ TEST(Relaunch, MoreWorkersDoNotMakeAStragglerTheUsual) {
   }
 }
 
-TEST(OpenBug, ASmallLossWithNoSuspectBecomesTheUsual) {
+TEST(Drift, ASmallLossWithNoSuspectStaysInTheReport) {
   const auto cost = [](WorkerId, Nanos now) { return now > ms(20'000) ? ms(45) : ms(40); };
-  EXPECT_OPEN_BUG(343, computing(cost).play(70).back()["health"]["throughput"].get<double>(), testing::Lt(0.95));
+  const Json last = computing(cost).play(70).back();
+  EXPECT_LT(last["health"]["throughput"].get<double>(), 0.95);
+  EXPECT_THAT(last["verdict"]["text"], testing::ContainsRegex("slipped to (89|90)%"));
+}
+
+// No stage's cost grows by enough to be named for it.
+TEST(Drift, AQuarterThatIsLostByDegreesGetsNoAllClear) {
+  const auto cost = [](WorkerId, Nanos now) {
+    return ms(40) + std::clamp<Nanos>((now - ms(40'000)) / 10'000, 0, ms(16));
+  };
+  const std::vector<Json> all = computing(cost).play(260);
+  EXPECT_THAT(answers(all, 0, 100), ElementsAre("fine none"));
+  EXPECT_THAT(answers(all, 220), ElementsAre("unknown unknown"));
+  EXPECT_NEAR(all.back()["health"]["throughput"].get<double>(), 0.72, 0.02);
+  EXPECT_THAT(all.back()["verdict"]["advice"], HasSubstr("holdup accept"));
+}
+
+TEST(Drift, BatchesThatGrowByDegreesAreNoLoss) {
+  const auto work = [](WorkerId, Nanos now) {
+    const std::uint64_t records = 100 + now / ms(1000);
+    return std::vector<Piece>{{"compute", static_cast<Nanos>(records) * ms(40) / 100, records}};
+  };
+  EXPECT_THAT(answers(Ranks{work}.play(150), 0), ElementsAre("fine none"));
 }
 
 bool may_page(const Json& report) {

@@ -252,8 +252,9 @@ def test_restored_buffers_are_told_from_numbers_that_have_wrapped(tmp_path: Path
     assert printed.split() == ["restored", "0", "restored", "1", str(2**31 - 1), str(2**31)]
 
 
-def reply_times(tmp_path: Path, *arguments: object, gap_ms: int = 10) -> list[int]:
-    return [int(ms) for ms in run_beside_the_agent(tmp_path, "Requests", *map(str, (*arguments, gap_ms))).split()]
+def reply_times(tmp_path: Path, *arguments: object, gap_ms: int = 10, first: bool = False) -> list[int]:
+    printed = run_beside_the_agent(tmp_path, "Requests", *map(str, (*arguments, gap_ms)))
+    return [int(line.split(",")[first]) for line in printed.split()]
 
 
 @pytest.mark.parametrize(
@@ -280,9 +281,9 @@ def test_one_that_was_slow_before_the_restart_is_not(tmp_path: Path) -> None:
     assert set(reply_times(tmp_path, *slow, 10, *slow)[20:]) == {0, 5000}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with no answer yet, the service may always be slow")
-def test_a_service_that_hangs_from_a_task_managers_first_request_is_late(tmp_path: Path) -> None:
-    assert reply_times(tmp_path, "unordered", 0, 1, 10**6)[-1] > 10_000
+def test_the_wait_for_a_task_managers_first_answer_is_told_until_that_comes(tmp_path: Path) -> None:
+    assert reply_times(tmp_path, "unordered", 0, 1, 10**6, first=True)[-1] > 10_000
+    assert reply_times(tmp_path, "unordered", 0, 1, 5000, first=True) == [990, 1990, 2990, 3990, 4990] + [0] * 15
 
 
 def test_one_lost_request_among_few_is_soon_forgotten(tmp_path: Path) -> None:

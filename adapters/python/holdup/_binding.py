@@ -64,6 +64,7 @@ class Sign(enum.IntEnum):
     FAILED_CHECKPOINTS = 17
     UNSTORED_CHECKPOINTS = 18
     STATE_NS = 19
+    UNANSWERED_NS = 20
 
 
 _RawCounters = c_uint64 * len(Counters._fields)

@@ -1,6 +1,7 @@
 #include "analysis/judge/harm.hpp"
 
 #include "analysis/judge/confirmation.hpp"
+#include "analysis/judge/doubts.hpp"
 #include "analysis/judge/phases.hpp"
 #include "analysis/judge/scale.hpp"
 #include "analysis/judge/sequential_test.hpp"
@@ -122,7 +123,7 @@ Verdict::Health health_of(const Case& now, const Verdict& verdict) {
     if (now.is_blind() || verdict.next.climb.is_in_doubt()) return unknown;
     if ((harm.holds && symptom.is_slower()) || (is_grossly_slower(now, symptom) && !symptom.in_doubt))
       return symptom.stopped ? stopped : slower;
-    return is_in_doubt(now, verdict) ? unknown : fine;
+    return is_in_doubt(now, verdict) || find_doubt(now, verdict) ? unknown : fine;
   }
   const Finding& finding = verdict.findings.front();
   if (verdict.in_recess) return verdict.hides_a_fault() ? unknown : fine;
@@ -282,6 +283,7 @@ void assess_health(const Case& now, Verdict& verdict) {
                      !has_root && now.totals.overrun == 0 && symptom.halted.empty() && !verdict.falls_behind &&
                      !verdict.next.climb.is_rising();
   verdict.keeps_up |= works_off && !has_root;
+  if (symptom.throughput) verdict.symptom.throughput = times(*symptom.throughput, symptom.drift);
 }
 
 }  // namespace holdup::analysis

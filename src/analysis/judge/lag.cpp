@@ -228,13 +228,17 @@ void take_event_time(const Case& now, Verdict& verdict) {
   name_as_lag(finding, beyond(kWindowMs, advance), verdict);
 }
 
-// A fall by a third within minutes is in doubt too, however gradual. Input that comes back from one goes in waves, and
+// A fall by a third is in doubt too, however long it takes. Input that comes back from one goes in waves, and
 // is held only to their troughs.
-void follow_level(Supply& supply) {
+void follow_level(int horizon, Supply& supply) {
   const Ratio third = beyond(kGross, kOne);
+  if (supply.has_slid) supply.trough = std::min(supply.usual, supply.trough > 0 ? supply.trough : kMaxAmount);
   if (supply.has_slid && beyond(supply.level, supply.recent) >= third / 2) return;
-  const bool starts_afresh = supply.has_slid || supply.windows <= 2 * kLearning || supply.usual > supply.level;
-  supply.level += (supply.usual - supply.level) / (starts_afresh ? 1 : kSupplyMemory);
+  const bool starts_afresh =
+      supply.has_slid || supply.windows <= 2 * kLearning * horizon || supply.usual > supply.level;
+  const Ratio floor = supply.trough > 0 ? std::min(supply.trough, supply.level) : supply.level;
+  supply.level =
+      starts_afresh ? supply.usual : supply.level + (std::max(supply.usual, floor) - supply.level) / kSupplyMemory;
   supply.has_slid = beyond(supply.level, supply.usual) >= third;
 }
 
@@ -284,7 +288,7 @@ void follow_supply(const Case& now, Verdict& verdict) {
   const auto [less, more] = std::minmax(now.before.supply.recent, supply.usual);
   supply.unrest = std::max(beyond(more, less), supply.unrest - supply.unrest / kSupplyMemory);
   supply.usual += (lesson - supply.usual) / std::min(supply.windows, memory);
-  follow_level(supply);
+  follow_level(horizon, supply);
 }
 
 // The waits between batches say nothing of why those are too small.

@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::size_t kMachinesKept = 32;
 constexpr std::array kMachineCauses{Cause::paused, Cause::garbage_collection, Cause::cpu_quota, Cause::cpu_contention};
+constexpr std::size_t kQuota = 2;  // its place among those
 // Processes that do the same work on like machines differ by less than this factor from one window to the next.
 constexpr Ratio kStandsOut = percent(125);
 // Work that gets nothing of its core is only known to be very slow.
@@ -123,8 +124,13 @@ class MachineJudge {
     // Processes that a slow one holds back have their cores to themselves, and then their usual loss is the measure.
     const Ratio typical = std::clamp(own.cpu > others_.cpu ? past_.usual_loss : 0, others_.part(), kMostLost);
     MachineLoss loss{.part = own.part(), .typical = typical, .cause = kMachineCauses[main_cause(own, others_)]};
+    // Threads that are throttled crowd each other less, which may hide a quota in the sum.
+    const MachineLoss quota{.part = std::min(kMostLost, own.part_for(kQuota)),
+                            .typical = std::min(kMostLost, others_.part_for(kQuota)),
+                            .cause = Cause::cpu_quota};
+    if (loss.factor() < least && quota.factor() > loss.factor()) loss = quota;
     const Ratio factor = loss.factor();
-    if (factor < least || of_window(times(own.busy, loss.part - typical)) < kAllowance) return std::nullopt;
+    if (factor < least || of_window(times(own.busy, loss.part - loss.typical)) < kAllowance) return std::nullopt;
     const auto known = past_.processes.find(name);
     const auto usual = known == past_.processes.end() ? MachinePast::Process{.cpu = typical_cpu_} : known->second;
     loss.bias = now_.has_past() ? usual.bias : Bias{factor, factor};

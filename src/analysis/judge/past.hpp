@@ -39,8 +39,9 @@ struct Retired {
 struct Series {
   std::vector<std::int64_t> values;
   int trusted = 0;
+  std::int64_t level = 0;  // their median once there were kMemory, which rises over minutes and never falls
 
-  MSGPACK_DEFINE(values, trusted)
+  MSGPACK_DEFINE(values, trusted, level)
 };
 
 struct JobPast {
@@ -309,10 +310,11 @@ struct Supply {
   int windows = 0, low_for = 0;
   Ratio unrest = 0;  // the most by which `recent` has lately strayed from that, as a part of the larger
 
-  Ratio level = 0;        // `usual` follows any slow fall, but this only one that takes minutes
+  Ratio level = 0;        // `usual` follows any slow fall, but this only as far as the trough, and over minutes
   bool has_slid = false;  // a third below that
+  Ratio trough = 0;       // the least in such a slide, or 0
   bool has_fallen() const { return low_for > 1 || has_slid; }
-  MSGPACK_DEFINE(recent, usual, windows, low_for, unrest, level, has_slid)
+  MSGPACK_DEFINE(recent, usual, windows, low_for, unrest, level, has_slid, trough)
 };
 
 // How long the slowest worker takes to store its part of a checkpoint.

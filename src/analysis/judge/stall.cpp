@@ -3,6 +3,7 @@
 #include "analysis/judge/collectives.hpp"
 #include "analysis/judge/confirmation.hpp"
 #include "analysis/judge/dead_links.hpp"
+#include "analysis/judge/doubts.hpp"
 #include "analysis/judge/lateness.hpp"
 #include "analysis/judge/quiet_sources.hpp"
 #include "analysis/judge/rare_tasks.hpp"
@@ -18,9 +19,10 @@ class Stall : WaitGraph {
 
   std::vector<Finding> find() const {
     if (now_.has_lost_sight()) return {};
-    for (const auto kind : {&Stall::deadlock, &Stall::silent, &Stall::overdue_runs, &Stall::endless_loops,
-                            &Stall::named_link, &Stall::absent, &Stall::link_in_line, &Stall::ended_early,
-                            &Stall::quiet_sources, &Stall::any_link, &Stall::mismatched, &Stall::idle_blocker}) {
+    for (const auto kind :
+         {&Stall::deadlock, &Stall::silent, &Stall::overdue_runs, &Stall::endless_loops, &Stall::named_link,
+          &Stall::absent, &Stall::link_in_line, &Stall::ended_early, &Stall::quiet_sources, &Stall::any_link,
+          &Stall::mismatched, &Stall::idle_blocker, &Stall::lost_pipelines}) {
       std::vector<Finding> found = (this->*kind)();
       // In what was shed, a source may have sent, or another message may have been lost.
       if (seen_.spec.shed > 0)
@@ -113,6 +115,17 @@ class Stall : WaitGraph {
     if (found[0].empty() && found[1].empty())
       return named_link().empty() && link_in_line().empty() && overdue_runs().empty() ? found[2] : found[1];
     return found[0].empty() ? found[1] : found[0];
+  }
+
+  // Nobody waits for them, so only time shows that they are gone, as it does of a whole job.
+  std::vector<Finding> lost_pipelines() const {
+    std::vector<Finding> found;
+    for (const WorkerId id : find_lost_pipelines(now_)) {
+      const Nanos silence = now_.members[id].silent_slices * kSliceLength;
+      if (silence >= kLasting * kWindowLength)
+        found.push_back(root_of_waits(Trouble::silent_worker, static_cast<int>(id), kNobody, silence));
+    }
+    return found;
   }
 
   // The longest that a run of this size usually takes, if its operator has a past.

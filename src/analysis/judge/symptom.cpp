@@ -228,6 +228,8 @@ void learn_symptom(const Case& now, const Symptom& symptom, bool harmed, Past& n
     if (series.trusted <= kMemory) continue;
     series.values.erase(series.values.begin(), series.values.end() - kMemory);
     series.trusted = kMemory;
+    const std::int64_t usual = median(series.values);
+    series.level += std::max<std::int64_t>(0, usual - series.level) / (series.level == 0 ? 1 : kSupplyMemory);
   }
 }
 

@@ -260,6 +260,16 @@ void find_tcp_trouble(const Case& now, const Symptom& symptom, std::vector<Findi
   suspects.push_back(std::move(finding));
 }
 
+Ratio lasting_packet_loss(const Past& next) {
+  Ratio most = 0;
+  for (const auto& [key, pair] : next.tcp) {
+    const bool loses = std::max(pair.resent[0], pair.resent[1]) >= kFewLosses &&
+                       loss_between(pair) >= std::max(kLeastLoss, times(pair.usual_loss, kTroubleFactor));
+    if (loses && pair.troubled >= kLeastPast) most = std::max(most, loss_between(pair));
+  }
+  return most;
+}
+
 // Buffers may hide a fault's harm for some seconds, so trouble becomes the usual only once it has lasted without any.
 void learn_tcp(const Case& now, bool well, Past& next) {
   for (auto& [key, pair] : next.tcp) {

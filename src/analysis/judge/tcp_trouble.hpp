@@ -16,6 +16,9 @@ namespace holdup::analysis {
 // between hosts had placed.
 void find_tcp_trouble(const Case& now, const Symptom& symptom, std::vector<Finding>& suspects, Past& next);
 
+// The largest part of its packets that a pair in trouble has been losing for some windows, or 0.
+Ratio lasting_packet_loss(const Past& next);
+
 void learn_tcp(const Case& now, bool well, Past& next);
 
 // A finding's cause outlasts the window that showed it, so only its measure says what its figures are.

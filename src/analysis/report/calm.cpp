@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "analysis/judge/demand.hpp"
+#include "analysis/judge/doubts.hpp"
 #include "analysis/judge/lag.hpp"
 #include "analysis/judge/unseen_successors.hpp"
 #include "analysis/report/phrases.hpp"
@@ -38,7 +39,8 @@ std::string describe_limit(const Case& now) {
     ++all_full;
     ++full[worker.main_use()->op];
   }
-  if (4 * all_full >= 3 * live && all_full > 0) return "it is evenly at its limit";
+  if (4 * all_full >= 3 * live && all_full > 0 && (live > 1 || now.members.size() == 1))
+    return "it is evenly at its limit";
   if (full.empty())
     return fmt::format("it goes as fast as its steps allow, with its critical path in {}", where_time_went(now));
   const auto [op, workers] = *std::ranges::max_element(full, {}, [](const auto& entry) { return entry.second; });
@@ -65,7 +67,9 @@ std::string describe_measures(const Case& now, const Verdict& verdict) {
   const Symptom& symptom = verdict.symptom;
   std::vector<std::string_view> measured, unmeasured;
   (symptom.throughput ? measured : unmeasured).emplace_back("throughput");
-  (symptom.latency ? measured : unmeasured).emplace_back("latency");
+  // A delay that few paths meet may hardly lengthen them.
+  if (symptom.latency && !symptom.told_latency) measured.emplace_back("paths' length");
+  (symptom.told_latency ? measured : unmeasured).emplace_back("latency");
   (now.totals.input.count > 0 && sources_without_backlog(now).empty() ? measured : unmeasured).emplace_back("backlog");
   const auto listed = [](std::span<const std::string_view> names, std::string_view word) {
     if (names.size() == 1) return std::string(names.front());
@@ -75,6 +79,50 @@ std::string describe_measures(const Case& now, const Verdict& verdict) {
     return "Its throughput, latency and backlog have no measure yet, so that rests on its workers alone.";
   return fmt::format("That rests on its {}{}.", listed(measured, "and"),
                      unmeasured.empty() ? "" : ", with no measure of its " + listed(unmeasured, "or"));
+}
+
+// Empty, unless a figure in the report is markedly worse than usual.
+std::string describe_small_losses(const Symptom& symptom) {
+  std::string text;
+  if (symptom.drift < kOne)
+    text += fmt::format(" Its usual throughput has slipped to {} of what it was.", in_percent(symptom.drift));
+  if (symptom.latency >= kGross) {
+    text += fmt::format(" Its {} is {} its usual, which more load, a flush timer or chance may account for.",
+                        symptom.told_latency ? "latency" : "paths' length", factor(*symptom.latency, kOne));
+  }
+  return text;
+}
+
+Words describe_doubt(const Case& now, const Doubt& doubt) {
+  const char* const kWait = "Wait for the next report before you act.";
+  switch (doubt.kind) {
+    case Doubt::Kind::lost_pipeline:
+      return {fmt::format("Nothing has been heard for {} from {}, or from the rest of its pipeline. No other worker "
+                          "depends on those, so the events cannot tell whether they still run.",
+                          duration(doubt.value), located(now, doubt.worker)),
+              "Check that they are running and can reach holdup."};
+    case Doubt::Kind::unanswered:
+      return {fmt::format("The asynchronous requests of {} have had no answer for {}. None has had one yet, so the "
+                          "events cannot tell whether their outside system hangs or always takes so long.",
+                          located(now, doubt.worker), duration(doubt.value)),
+              "Check the system that it calls. A restart will not help."};
+    case Doubt::Kind::held:
+      return {fmt::format("{} is kept from running for {} of the time, which is more than elsewhere. It is too soon to "
+                          "say whether that slows the job.",
+                          capitalised_worker(now, doubt.worker), in_percent(doubt.value)),
+              kWait};
+    case Doubt::Kind::loses_packets:
+      return {fmt::format("TCP loses {} of its packets between two of the job's hosts, which is far more than usual. "
+                          "The job's pace does not show yet whether that slows it.",
+                          in_percent(doubt.value)),
+              kWait};
+    case Doubt::Kind::drifted:
+      break;
+  }
+  return {fmt::format("The job is flat out, and its throughput has fallen by degrees to {} of what it was. Nothing "
+                      "stands out, so the events cannot tell a fault from work that has grown dearer.",
+                      in_percent(doubt.value)),
+          "Run `holdup compare` against an earlier time. If the fall is expected, run `holdup accept`."};
 }
 
 // For a job that is at work, with all of its events and no sign of harm.
@@ -197,6 +245,13 @@ Words describe_calm(const Case& now, const Verdict& verdict) {
                     ended, ended == 1 ? "" : "s", caveat),
         "If the job has restarted a process, check that the new one is running and can reach holdup."};
   }
+  if (verdict.health == Verdict::Health::unknown && !backlog_grows) {
+    if (const std::optional<Doubt> doubt = find_doubt(now, verdict)) {
+      Words words = describe_doubt(now, *doubt);
+      words.text += caveat;
+      return words;
+    }
+  }
   if (is_unknown(verdict) && !backlog_grows) {
     return {fmt::format("{} Nothing is known to be the cause yet.{}", describe_symptom(verdict), caveat),
             "Wait for the next report before you act."};
@@ -221,7 +276,7 @@ Words describe_calm(const Case& now, const Verdict& verdict) {
   if (is_at_rest(now))
     return {"The job has done all that it was given, and waits for more.", "There is nothing to fix."};
   Words words = describe_all_clear(now, verdict);
-  words.text += " " + describe_measures(now, verdict);
+  words.text += describe_small_losses(verdict.symptom) + " " + describe_measures(now, verdict);
   return words;
 }
 

@@ -1,3 +1,4 @@
+#include "analysis/judge/doubts.hpp"
 #include "analysis/report/teller.hpp"
 
 namespace holdup::analysis {
@@ -17,7 +18,7 @@ class StallTeller : Teller {
   const char* extent() const { return verdict_.symptom.stopped ? "The job is stalled" : "Part of the job is cut off"; }
 
   Words silent_worker() const {
-    if (now_.seen.spec.is_elastic() && verdict_.symptom.halted.empty()) {
+    if ((now_.seen.spec.is_elastic() || !find_lost_pipelines(now_).empty()) && verdict_.symptom.halted.empty()) {
       return {fmt::format("The job seems to have lost {}, which has sent neither events nor messages for {}.",
                           located(now_, culprit_.worker), waited()),
               fmt::format("Check whether {} is frozen, dead or cut off.", runner()),

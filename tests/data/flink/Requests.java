@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Prints each second's time of a reply, in ms, for requests that are GAP_MS apart and take 20 ms. From FROM_MS on, one
- * in EVERY takes SLOW_MS. Each further five arguments are the subtask's next attempt.
+ * Prints each second's time of a reply and wait for a first answer, in ms, for requests that are GAP_MS apart and take
+ * 20 ms. From FROM_MS on, one in EVERY takes SLOW_MS. Each further five arguments are the subtask's next attempt.
  * Usage: Requests {{ordered | unordered} FROM_MS EVERY SLOW_MS GAP_MS}...
  */
 public final class Requests {
@@ -36,7 +36,8 @@ public final class Requests {
       }
       due.getOrDefault(ms, List.of()).forEach(Runnable::run);
       if (ms % 1_000 == 0) {
-        System.out.println(replies.readMeanNs() / 1_000_000);
+        final long meanNs = replies.readMeanNs();
+        System.out.println(meanNs / 1_000_000 + "," + replies.unansweredNs() / 1_000_000);
       }
     }
   }

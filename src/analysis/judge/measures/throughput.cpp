@@ -12,6 +12,8 @@ namespace {
 constexpr std::size_t kStagesFollowed = 4;
 // A few steps cover any shorter cycle. The gaps between outputs are counted in whole slices.
 constexpr Nanos kLeastCycle = 2 * (kWindowLength - kSliceLength);
+// A level is known no better than this.
+constexpr Ratio kLeastDrift = percent(8);
 
 // Appends the job's count in each slice. Workers whose events are lacking are taken to have kept their usual part. So
 // are those that have ended, unless the count is `exact`.
@@ -206,6 +208,35 @@ void take_rate(const Case& now, const Effort& effort, const std::pair<Shift, Shi
   symptom.below_worst = std::max(symptom.below_worst, std::min(slower, time.beyond_worst));
 }
 
+// How many times more records the runs of any stage have than when it was young, or 1.
+Ratio growth_of_runs(const Case& now) {
+  Ratio most = kOne;
+  for (const auto& [op, stage] : now.before.stages) {
+    if (stage.counts_records && stage.first_run > 0 && stage.first_cost > 0)
+      most = std::max(most, ratio(stage.usual_size, scale(stage.first_run, 1'000'000, stage.first_cost)));
+  }
+  return most;
+}
+
+// The usual follows a small or a slow fall, so it is set beside a level that does not. Steps may have grown or shrunk,
+// and pace wanders, so a job has lost only what all its rates have in its better steps.
+Ratio drift_of(const Case& now, const Symptom& symptom) {
+  const bool is_at_capacity = now.is_flat_out() && (now.span > 1 || never_kept_up(now)) && !symptom.keeps_up;
+  if (!is_at_capacity || symptom.flow.short_of_input || now.before.phase.longest > 0) return kOne;
+  const auto is_progress = [&](const std::string& name) {
+    if (symptom.flow.worked) return name == "records";
+    return name == "results" || name == "outputs" || name.starts_with("records of ") ||
+           (name == "messages" && !symptom.of_outputs);
+  };
+  Ratio most = 0;
+  for (const auto& [name, series] : now.before.job.series) {
+    if (!is_progress(name) || !symptom.measures.contains(name)) continue;
+    const Ratio rate = series.level > 0 ? ratio(quantile(series.values, percent(90)), series.level) : kOne;
+    most = std::max(most, name == "outputs" || name == "messages" ? times(rate, growth_of_runs(now)) : rate);
+  }
+  return most > 0 && beyond(kOne, most) >= kLeastDrift ? most : kOne;
+}
+
 void add_slices(const Case& now, JobPast& past) {
   if (now.seen.results().counted > 0 && !std::exchange(past.counts_results, true)) past.outputs.clear();
   count_slices(now, results_in, &Member::usual_outputs, past.outputs,
@@ -264,6 +295,7 @@ Pace measure_throughput(const Case& now, Past& next, Symptom& symptom) {
         std::max(now.before.harm.latency, now.seen.results().mean_latency) > 0)
       allow_for_batches(now, effort.at_work, past, symptom, pace);
   }
+  symptom.drift = drift_of(now, symptom);
   symptom.has_more_input = symptom.throughput >= kNotable && effort.busy.factor <= times(*symptom.throughput, kNotable);
   return pace;
 }

@@ -105,6 +105,8 @@ JobTotals add_up(const Observation& seen, std::span<const Member> members) {
       continue;
     }
     if (member.is_alive()) add_time(member, worker, totals);
+    if (member.is_alive() && worker.vitals.unanswered_ns > totals.unanswered)
+      std::tie(totals.unanswered, totals.longest_asker) = std::pair(*worker.vitals.unanswered_ns, id);
     if (!is_reader(member, worker)) {
       add_stages(seen, member, worker, totals);
     } else if (member.is_alive()) {

@@ -30,6 +30,7 @@ public final class Replies {
   private Long firstAnswersBy;
   private long since;
   private long meanNs;
+  private long unansweredNs;
 
   Replies(LongSupplier clock, String job, String vertex) {
     this.clock = clock;
@@ -61,6 +62,11 @@ public final class Replies {
     return meanNs;
   }
 
+  /** As of the last reading: the oldest request's age, if the vertex has never had an answer in this JVM; or 0. */
+  long unansweredNs() {
+    return unansweredNs;
+  }
+
   private long measure(long now) {
     final long count = answered.sumThenReset();
     final long answeredInNs = count == 0 ? 0 : tookNs.sumThenReset() / count;
@@ -68,6 +74,7 @@ public final class Replies {
       latelyLongestNs = Math.max(longestNs.getThenReset(), latelyLongestNs - latelyLongestNs / READINGS_REMEMBERED);
       firstAnswersBy = firstAnswersBy == null ? now : firstAnswersBy;
     }
+    unansweredNs = firstAnswersBy == null && vertexLongestNs.get() == 0 ? overdueNs(now, 0, 0) : 0;
     // The quick answers come first, and alone they would be learnt as the usual. Only the answers that other subtasks
     // have had can tell a service that hangs from one that is always slow.
     if (firstAnswersBy == null || unanswered.stream()

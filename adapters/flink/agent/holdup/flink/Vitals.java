@@ -99,6 +99,9 @@ public final class Vitals {
     if (replyNs > 0) {
       tell(Sign.REPLY_NS, replyNs);
     }
+    if (replies.unansweredNs() > 0) {
+      tell(Sign.UNANSWERED_NS, replies.unansweredNs());
+    }
     uploads.values().stream().min(Long::compare).ifPresent(since -> tell(Sign.UPLOAD_NS, System.nanoTime() - since));
   }
 

@@ -1,0 +1,44 @@
+#include "analysis/judge/doubts.hpp"
+
+#include "analysis/judge/tcp_trouble.hpp"
+
+namespace holdup::analysis {
+
+std::vector<WorkerId> find_lost_pipelines(const Case& now) {
+  if (now.totals.lacking == 0 || now.seen.spec.is_elastic()) return {};
+  std::set<WorkerId> in_sight, with_input;  // crews
+  for (const Member& member : now.members) {
+    if (member.is_live() && member.silent_slices < kSlicesPerWindow) in_sight.insert(member.crew);
+    if (member.usual_records > 0 || member.outputs.known) with_input.insert(member.crew);
+  }
+  std::vector<WorkerId> lost;
+  for (const WorkerId id : now.seen.ids()) {
+    const Member& member = now.members[id];
+    if (member.is_live() && !in_sight.empty() && !in_sight.contains(member.crew) && with_input.contains(member.crew) &&
+        !now.seen.is_among(now.seen.spec.terminated, id))
+      lost.push_back(id);
+  }
+  return lost;
+}
+
+std::optional<Doubt> find_doubt(const Case& now, const Verdict& verdict) {
+  using enum Doubt::Kind;
+  if (const std::vector<WorkerId> lost = find_lost_pipelines(now); !lost.empty())
+    return Doubt{lost_pipeline, now.members[lost.front()].silent_slices * kSliceLength, static_cast<int>(lost.front())};
+  if (now.totals.unanswered >= kRateSteps * kWindowLength)
+    return Doubt{unanswered, now.totals.unanswered, static_cast<int>(now.totals.longest_asker)};
+  for (const Track& track : verdict.next.tracks) {
+    const Finding& suspect = track.finding();
+    // Threads wait for a core now and then on any machine, but a quota is never chance.
+    const bool is_telling = suspect.cause == Cause::cpu_quota || track.borne_out > 1;
+    if (suspect.by_signs && is_telling && !track.accused && track.quiet == 0)
+      return Doubt{held, suspect.cause_part, suspect.witness.first};
+  }
+  // The rate of long steps shows a loss only some seconds late.
+  if (const Ratio lost = lasting_packet_loss(verdict.next); lost > 0 && now.is_flat_out())
+    return Doubt{loses_packets, lost};
+  if (beyond(kOne, verdict.symptom.drift) >= kHarmAllowance) return Doubt{drifted, verdict.symptom.drift};
+  return std::nullopt;
+}
+
+}  // namespace holdup::analysis
