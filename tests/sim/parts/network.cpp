@@ -104,10 +104,14 @@ void Network::call(const wire::Address& to, wire::Frame request, Nanos timeout, 
   };
   if (!fabric_.blob_time.contains(address_) || call->request.blobs.empty()) return send();
   Nanos& free_at = fabric_.free_at_[{address_, call->to}];
-  const Nanos wait = std::max<Nanos>(free_at - fabric_.world_.now(), 0);
+  const Nanos now = fabric_.world_.now(), wait = std::max<Nanos>(free_at - now, 0);
   if (wait >= timeout) return;  // its connection would have been dropped
-  free_at = fabric_.world_.now() + wait + fabric_.blob_time.at(address_) * std::ssize(call->request.blobs);
-  loop_.after(free_at - fabric_.world_.now(), send);
+  // So is one that has been silent for this long as a call times out, and the rest of the request goes with it.
+  constexpr Nanos kMostSilence = 2 * kSecond;
+  const Nanos sent_after = wait + fabric_.blob_time.at(address_) * std::ssize(call->request.blobs);
+  const Nanos dropped_after = std::max(timeout, wait + kMostSilence);
+  free_at = now + std::min(sent_after, dropped_after);
+  if (sent_after <= dropped_after) loop_.after(sent_after, send);
 }
 
 void Network::serve(Handler handler) {
