@@ -16,7 +16,8 @@ Faults::Undo Faults::add_process() {
   if (!job.elastic || job.restarting) return nullptr;
   const bool orderly = gentle_ || singly_;
   const std::shared_ptr<Scheduler> scheduler = job.scheduler;
-  const Scheduler::Block block{scheduler->new_block()};
+  const bool reuses = job.reuses_blocks && !orderly && random_.one_in(2);
+  const auto block = reuses ? scheduler->reused_block(random_) : Scheduler::Block{scheduler->new_block()};
   const auto process = std::make_shared<std::optional<std::weak_ptr<Source>>>();  // set once it starts or is called off
   const auto start = [this, &job, scheduler, block, process, orderly] {
     if (*process || job.scheduler != scheduler || job.restarting) return;
@@ -25,7 +26,7 @@ Faults::Undo Faults::add_process() {
   };
   const auto gone = std::make_shared<bool>(false);
   const Nanos apart = random_.one_in(2) ? 0 : random_.between(0, 1500 * kMillisecond);
-  if (!orderly && random_.one_in(5)) {
+  if (!orderly && !reuses && random_.one_in(5)) {
     start();
     stage_.world.after(apart, [scheduler, block, gone] {
       if (!*gone) scheduler->vouch(block);

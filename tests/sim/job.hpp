@@ -48,7 +48,8 @@ class Job {
   Nanos last_start = 0;                   // of any process
   bool restarting = false;
   bool elastic = false, coordinated = false;
-  bool careless = false;  // a new coordinator may not know of the blocks in use
+  bool reuses_blocks = false;  // against the rules
+  bool careless = false;       // a new coordinator may not know of the blocks in use
   std::shared_ptr<Scheduler> scheduler = std::make_shared<Scheduler>();
   bool named = true;                     // each run gives a `run` of its own
   std::size_t buffer_bytes = 64 * kMiB;  // of each process

@@ -18,6 +18,14 @@ class Scheduler {
 
   // The numbers are spread over all that there are.
   WorkerId new_block() { return ++given_ * 612'345'676U % kWorkerNumbers; }
+  // A block that was dismissed, as it was or shifted, widened or narrowed. A new one if there is none.
+  Block reused_block(Random& random) {
+    if (dismissed_.empty()) return {new_block()};
+    const auto [first, count] = dismissed_.back();
+    dismissed_.pop_back();
+    const std::array<Block, 4> forms{{{first, count}, {first + 1, count}, {first - 1, count + 2}, {first + 1, 2}}};
+    return forms.at(random.below(forms.size()));
+  }
 
   // The process takes over, or coordinates `beside` the others. Unless it is `forgetful`, it knows the blocks in use.
   void appoint(const std::shared_ptr<Source>& coordinator, bool forgetful, bool beside) {
@@ -34,7 +42,7 @@ class Scheduler {
     }
   }
   void dismiss(WorkerId first, wire::Dismissal dismissal) {
-    in_use_.erase(first);
+    if (const auto block = in_use_.extract(first)) dismissed_.push_back({first, block.mapped()});
     for (const auto& each : coordinators_) {
       if (const auto coordinator = each.lock()) coordinator->dismiss(first, dismissal);
     }
@@ -43,6 +51,7 @@ class Scheduler {
  private:
   std::vector<std::weak_ptr<Source>> coordinators_;
   std::map<WorkerId, std::uint32_t> in_use_;
+  std::vector<Block> dismissed_;
   std::uint32_t given_;
 };
 

@@ -50,6 +50,11 @@ class Run {
         stalled_(stalled),
         layout_(laid_out ? Layout::draw(stage_.random) : Layout{}) {}
 
+  Run& reuse_blocks() {
+    reuses_blocks_ = true;
+    return *this;
+  }
+
   // Returns a fingerprint of all that happened. Throws Violation.
   std::uint64_t play() {
     if (launches_only_) faults_.keep_to_launches();
@@ -145,6 +150,7 @@ class Run {
       job.elastic = &job == &cluster_.jobs.front() || stage_.random.one_in(2);
       job.coordinated = job.elastic && !stage_.random.one_in(4);
       job.careless = !prompt_ && !lives_only_;
+      job.reuses_blocks = reuses_blocks_ && job.careless && job.coordinated;
     }
     faults_.autoscale();
   }
@@ -263,6 +269,7 @@ class Run {
   Faults faults_{cluster_, singly_, pace_};
   Overload overload_{cluster_};
   EarlyReader early_reader_{cluster_};
+  bool reuses_blocks_ = false;
   bool settled_ = false;  // as of the last tick
 };
 
@@ -270,6 +277,10 @@ std::uint64_t play_faults(std::uint64_t seed, bool narrated) { return Run(seed, 
 std::uint64_t play_lives(std::uint64_t seed, bool narrated) { return Run(seed, narrated, true).play(); }
 std::uint64_t play_elastic(std::uint64_t seed, bool narrated) {
   return Run(seed, narrated, seed % 2 == 0, true).play();
+}
+
+std::uint64_t play_reused(std::uint64_t seed, bool narrated) {
+  return Run(seed, narrated, seed % 2 == 0, true).reuse_blocks().play();
 }
 
 std::uint64_t play_placed(std::uint64_t seed, bool narrated) {
@@ -312,7 +323,8 @@ int main(int argc, char** argv) {
       {"--upkeep", holdup::sim::play_upkeep},   {"--chores", holdup::sim::play_chores},
       {"--lives", holdup::sim::play_lives},     {"--overload", holdup::sim::play_overload},
       {"--placed", holdup::sim::play_placed},   {"--placed-upkeep", holdup::sim::play_placed_upkeep},
-      {"--elastic", holdup::sim::play_elastic}, {"--stalled", holdup::sim::play_stalled}};
+      {"--elastic", holdup::sim::play_elastic}, {"--stalled", holdup::sim::play_stalled},
+      {"--reused", holdup::sim::play_reused}};
   holdup::sim::Stage::of_fleets = !arguments.empty() && arguments.front() == std::string_view("--fleet");
   if (holdup::sim::Stage::of_fleets) arguments = arguments.subspan(1);
   const auto kind = arguments.empty() ? kinds.end() : kinds.find(arguments.front());
@@ -320,7 +332,7 @@ int main(int argc, char** argv) {
   if (arguments.empty() || arguments.size() > 2) {
     fmt::print(stderr,
                "usage: simulate [--fleet] "
-               "[--upkeep|--chores|--lives|--elastic|--overload|--stalled|--placed|--placed-upkeep] FIRST "
+               "[--upkeep|--chores|--lives|--elastic|--reused|--overload|--stalled|--placed|--placed-upkeep] FIRST "
                "COUNT, or a SEED "
                "in place of those two\n");
     return 2;

@@ -90,11 +90,29 @@ class VouchAudit {
     }
   }
 
+  static bool succeeds(const History::Vouch& vouch, const History::Vouch& earlier) {
+    return earlier.coordinator->launch == vouch.coordinator->launch && !vouch.adopted && earlier.began < vouch.began &&
+           (earlier.covers(vouch.first) || vouch.covers(earlier.first));
+  }
+
+  // Whether the block was given out before, and the cluster has had each such vouch. Those processes do not answer it.
+  bool is_known_reuse(const History::Vouch& vouch) const {
+    bool any = false;
+    for (const History::Vouch& earlier : history_.vouches) {
+      if (earlier.adopted || !succeeds(vouch, earlier)) continue;
+      if (!was_told(earlier, earlier.began, reports_, window_) ||
+          relaunched_(earlier.coordinator->launch) >= window_at(earlier.began))
+        return false;
+      any = true;
+    }
+    return any;
+  }
+
   // By any of the coordinators that have it.
   bool is_dismissed(const History::Vouch& vouch) const {
     return std::ranges::any_of(history_.vouches, [&](const History::Vouch& other) {
       return other.coordinator->launch == vouch.coordinator->launch && other.first == vouch.first && other.has_left() &&
-             other.until < start_;
+             other.until < start_ && !(succeeds(vouch, other) && other.until <= vouch.began);
     });
   }
 
@@ -123,7 +141,7 @@ class VouchAudit {
       const auto is_lacking = [&](const auto& each) {
         return each.second.life->process == tenant && !report_.counted.contains(each.first);
       };
-      return has_spoken(*tenant, report_) &&
+      return has_spoken(*tenant, report_) && (tenant->began >= vouch.began || !is_known_reuse(vouch)) &&
              (std::ranges::none_of(history_.segments_of(window_), is_lacking) || may_have_left(*tenant));
     };
     demand(std::ranges::any_of(tenants_of(history_, vouch), answers) ||
@@ -198,8 +216,10 @@ bool was_told(const History::Vouch& vouch, Nanos time, const Reports& reports, W
 
 bool is_reused(const History& history, const History::Vouch& vouch) {
   return std::ranges::any_of(history.vouches, [&](const History::Vouch& other) {
-    return &other != &vouch && other.coordinator->launch == vouch.coordinator->launch && !other.adopted &&
-           !vouch.adopted && (other.covers(vouch.first) || vouch.covers(other.first));
+    const bool is_the_same =
+        (other.adopted || vouch.adopted) && other.first == vouch.first && other.count == vouch.count;
+    return &other != &vouch && other.coordinator->launch == vouch.coordinator->launch && !is_the_same &&
+           (other.covers(vouch.first) || vouch.covers(other.first));
   });
 }
 
