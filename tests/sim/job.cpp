@@ -125,7 +125,7 @@ bool Job::may_be_unaccounted_for(WorkerId worker) const {
     };
     const auto dismisses = [&](const History::Vouch& vouch) {
       return vouch.covers(worker) && vouch.has_left() && vouch.coordinator->launch == life.process->launch &&
-             was_stated(vouch) && !is_shared(history_, vouch);
+             was_stated(vouch) && !is_shared(history_, vouch) && !is_reused(history_, vouch);
     };
     const auto succeeds = [&](const History::Life& other) {
       return other.key.worker == worker && other.process->launch == life.process->launch && is_running(other) &&
