@@ -32,3 +32,63 @@ The memory is bounded at four launches and 1,024 processes, since a job in a cra
 ## An end that is taken back late
 
 A worker's latest life stayed that of a double which had ended first, so the older process's later failure looked stale (1352). An end that is newly heard and later by the clocks now becomes the latest life, as a failure already did. Taking it back then touches that life.
+
+## Ordinary restarts, beside 0.5.0
+
+The same scripted stories ran on the simulated cluster of each version, which counted the partial reports until 70 s after the relaunch. A job of three processes was declared, elastic, elastic with new worker numbers, or coordinated. It had no `run`, the same one or a new one. All its processes closed, all were killed, or only the first closed. It was launched again 0.2, 0.8, 5, 20 or 75 s later, on the same machine or on others. That makes 360 stories.
+
+| cause | stories with more partial reports than 0.5.0, before | after |
+|---|---|---|
+| The first report of a job that had closed listed the launch before it | 62 | 0 |
+| A relaunch in the window of the stop was not taken for one, or a coordinator's with the same `run` was not | 9 | 0 |
+| A coordinator gives the same blocks out in the window in which their processes closed, with the same `run` or none | 4 | 4, by one window |
+| No coordinator, the same `run`, and new worker numbers | 12 | 12: ten until `holdup dismiss`, and two by one window |
+
+Nine stories have fewer partial reports than in 0.5.0. No declared job, and no job with a new `run`, now has more. The real engines were not run again.
+
+The second row is mended by the coordinator's word. Its watermark already says that it names every process with work. So if it began while no member was heard, and adopts none, they have left.
+The last row stays, because its `run` says that it is the same launch. To override that would drop a cut-off process whenever another joined.
+
+## The simulation
+
+**Blocks are reused again,** under `--reused`, so that the other options' seeds keep their stories. The oracle lets no earlier process answer a later vouch if the cluster has had both. With the product's check for a contested block switched off, 2 of the first 45 seeds fail.
+
+**Slow links** (1353). To send all queues at the end of an overload had been tried and reverted as too gentle, and was refused again. Now a request is dropped, and its link freed, when it has timed out and the link has been silent for 2 s, as the real dialer does. Requests that are still awaited keep their slow times.
+
+**Fresh seeds on b25fa565.** Of 4,350 `--elastic`, 650 `--lives` and 300 plain seeds, from 5800001, 5900001 and 6000001 in shuffled batches of 50, 27 failed, all elastic.
+
+| seeds | failure | cause |
+|---|---|---|
+| 2 | A process left the roster with no right to. | The product's. A coordinator's close was known in hindsight, and took a replaced process off a window early, which could have given a false `complete`. Fixed, with `sim_release_in_hindsight`. |
+| 15 | A stopped worker was listed as if it had failed. | The oracle's, in the five seeds that I read. |
+| 8 | No complete report came. | The simulated operator's, in the two that I read. |
+| 1 | A worker was listed as `replaced` for no cause (5805440). | Open. It follows five windows that were given up. |
+| 1 | A job shed with no overload (5803974). | Open, in the shedder. |
+
+### Checks that were changed
+
+Somebody else should read these.
+
+| old | new |
+|---|---|
+| A silent process was listed in the report that announced its leaving. | Not if no process was awaited as that window began. Its right to leave is checked as before. |
+| A launch was anew only if no member filed a word in the window. | A goodbye does not count if the member had stopped when the newcomer began. A named run is anew too once a coordinator speaks. |
+| A process that had left could not be listed. | It can if it left by a new launch, and a silent process of its own launch has spoken since. |
+| Every silent worker of a block that was stopped on purpose had to be marked `terminated`. | Not if it had failed by its own word and its process had exited, if the block had several processes of which one had exited, or if a later coordinator adopts it. These concern the mark, and never the listing. |
+| The simulated operator left alone any process in a dismissed block. | It dismisses one whose block is shared or reused, which the manual says a coordinator does not speak for. |
+
+## The testers' scripts
+
+These ran once each on real processes, at the commit that split the audit.
+
+| script | result |
+|---|---|
+| `replacement_that_is_cut_off_is_complete`, `cut_off_process_is_forgotten`, `new_coordinator_hides_a_process`, `dates_step steps=15,0` | They pass. |
+| `disk_images_lose_reports`, `failed_disk_is_never_drained`, `ordinary_stops_page`, `job_that_ends_in_an_outage_pages` | They pass. |
+| `token_rotation_blinds_jobs` | It fails. Nothing pages, but the job is unwatched until it restarts. |
+| `upgrade_blinds_and_pages` | It proved nothing, as its helper could not link the next release from this build. |
+| `same_name.sh`, a few commits later | The two jobs still displace each other. It names both with `--job`, so neither name is a default. |
+
+## Size
+
+I found no inference that could go without losing a case that a test holds. This work added about 140 lines to the assembler, so the goal of 1,500 fewer is further off than before.

@@ -111,7 +111,7 @@ Each has a paragraph of its own, so that changes to two of them merge. When you 
 
 **1352.** The same worker stayed unlisted if it first ended, and took that end back only after the cluster had heard later from its process. [Fixed](../relaunches.md#an-end-that-is-taken-back-late), with `Roster.SoDoesOneThatEndsAndTakesThatBackLater`.
 
-**1353.** The simulation's slow links stay busy after an overload has ended, so `--fleet --overload 1799562573050` waits in vain for a complete report. One request of 195 segments reserves its link for over a minute, and neither its timeout nor `Overload::end` frees that. The seed passes if the links are freed, and so does that of `sim_open_943_slow_recovery`. This is a fault of the simulated network. Open, with `sim_open_1353_links_stay_busy`.
+**1353.** The simulation's slow links stayed busy with a request for over a minute after it had timed out. [Fixed](../relaunches.md#the-simulation), with `sim_links_are_freed_by_timeouts`. That was also the whole of `sim_open_943_slow_recovery`, with no change to the product. `sim_open_943_late` stays open.
 
 **1354.** In Spark and Dask, none of four network faults stayed named: the verdict turned to `slow_worker` or `starved`. [The drills](../first-contact-spark-and-pytorch.md) found this and the next two. [Fixed](../wrong-culprits.md#victims-1354-1355), with `test_recorded_networks.py` and `TcpTrouble.ABlockedWorkerIsTheVictim*`.
 
