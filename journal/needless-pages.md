@@ -30,6 +30,7 @@ One rule covers both (`change_of_pace.hpp`). The stage is named and confirmed as
 | Start afresh, as `holdup accept` does. | The RocksDB job swings between 0 and 9,000. Its new usual was again a few lucky windows, and it was `slower` again after six. |
 | Make the steps in doubt the baseline, and set the count of lessons to 0. | The job looked young, so its series were wiped and the standing finding went with them. `user-sql-rocksdb-stalls` got three all-clears. |
 | The same, with those steps counted as lessons. | Kept. |
+| Excuse only one change. | A stream that slowed threefold over a minute, or in two steps, paged after its first new pace. It is now excused again until it has held a pace for 12 steps, in its first five minutes. |
 | Apply it to every young job. | Six tests of early faults in jobs of steps or tasks failed. Those jobs only get faster as they warm up, so the rule is for streams. |
 
 In the RocksDB drill, confirmed healthy seconds fell from 71 of 96 to 39, and its rival, which was never named for good, is named in 4.3 s. What remains is the first 20 s, and stalls in which the job's own counter is at zero for seconds. Over all 25 recordings, confirmed healthy seconds fell from 2.1% to 1.2%. The 118 traces grade as before.

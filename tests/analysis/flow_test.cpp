@@ -133,6 +133,21 @@ TEST(FirstSeconds, ThatWereFasterDoNotPageButALaterFaultDoes) {
   EXPECT_NEAR(all.back()["health"]["throughput"], 0.33, 0.03);
 }
 
+TEST(FirstSeconds, MayEndLateOrByDegrees) {
+  const std::vector<Cost> costs{[](WorkerId, Nanos now) { return ms(now < ms(18'000) ? 10 : 30); },
+                                [](WorkerId, Nanos now) {
+                                  return ms(now < ms(8000) ? 10 : now < ms(20'000) ? 25 : 60);
+                                },
+                                [](WorkerId, Nanos now) { return ms(20) + std::min(now, ms(60'000)) / 1500; }};
+  for (const Cost& cost : costs) {
+    Pipeline job = slowing_at(0);
+    job.cost = cost;
+    const std::vector<Json> all = job.play(120);
+    EXPECT_EQ(count_harmed(all), 0);
+    EXPECT_THAT(answers(all, 90), ElementsAre("fine slow_operator score standing"));
+  }
+}
+
 TEST(FirstSeconds, ExcuseNoSlowdownAfterThem) {
   const std::vector<Json> all = slowing_at(ms(25'000)).play(70);
   EXPECT_EQ(count_harmed(std::span(all).subspan(28)), 42);

@@ -27,9 +27,12 @@ bool rests_on_its_pace_alone(const Verdict& verdict) {
 }
 
 // A stream's operators begin with no state. Jobs of steps or tasks only get faster as they warm up.
-bool has_only_first_seconds(const Case& now, const std::string& rate) {
-  return now.totals.readers.count > 0 && !now.totals.in_lock_step && !now.carries_a_fault() &&
-         now.before.job.series.at(rate).trusted * now.before.job.span < kMemory / 2;
+// State may fill by degrees, so a stream that has slowed once has settled only when it has held a pace.
+bool is_settling(const Case& now, const std::string& rate) {
+  if (now.totals.readers.count == 0 || now.totals.in_lock_step || now.carries_a_fault()) return false;
+  const int steps = now.before.job.series.at(rate).trusted;
+  const bool has_slowed = !now.before.change_of_pace.rate.empty() && now.before.age * kWindowLength < kLongestPhase;
+  return has_slowed ? steps < kMemory : steps * now.before.job.span < kLasting;
 }
 
 // The stage gets through as many records as ever, and the outputs do not say how many each of them stands for.
@@ -55,7 +58,7 @@ void learn_new_pace(const Case& now, Verdict& verdict) {
     change.rate = rate;
     change.earlier = usual_of(now, rate);
     change.op = now.before.incident.finding.culprit.op;
-    change.was_young = has_only_first_seconds(now, rate) || change.op.empty();
+    change.was_young = is_settling(now, rate) || change.op.empty();
   }
   next.job.series = std::exchange(change.in_doubt, {});
   next.job.span = now.span;
@@ -106,7 +109,7 @@ void allow_for_change_of_pace(const Case& now, Verdict& verdict) {
   }
   const std::string rate = rate_in_use(now);
   if (verdict.health != Verdict::Health::slower || rate.empty() || !rests_on_its_pace_alone(verdict) ||
-      !(has_only_first_seconds(now, rate) || may_have_larger_steps(now, verdict)))
+      !(is_settling(now, rate) || may_have_larger_steps(now, verdict)))
     return;
   verdict.may_be_routine = true;
   if (verdict.next.age % now.span != 0 || change.steps >= kLasting) return;
