@@ -60,15 +60,16 @@ void add_evidence(const Case& now, const PlaceChanges& changes, std::vector<Rank
     most = std::max(most, change.excess);
     if (known == nullptr || change.excess > known->excess) known = &change;
   }
+  // A fault that draws steps out must not prolong the memory of what came before it.
+  const int span = std::min({now.span, windows_in(now.before.usual_step), kEvidenceSteps});
   std::map<std::string, RankedSuspect> accounts;
   for (RankedSuspect& suspect : ranked) {
     const auto own = largest.find(suspect.account);
     const Ratio outdone = most - (own == largest.end() ? 0 : own->second->excess);
     // A place that another outdoes by far is soon forgotten.
-    suspect.evidence -=
-        times(suspect.evidence, std::max(kOne / (kEvidenceSteps * now.span), times(outdone, outdone) / 2));
+    suspect.evidence -= times(suspect.evidence, std::max(kOne / (kEvidenceSteps * span), times(outdone, outdone) / 2));
     suspect.windows = std::min(suspect.windows, kMostLessons) + 1;
-    if (++suspect.unseen <= kRateSteps * now.span) accounts[suspect.account] = std::move(suspect);
+    if (++suspect.unseen <= kRateSteps * span) accounts[suspect.account] = std::move(suspect);
   }
   for (const auto& [account, change] : largest)
     accounts.try_emplace(account, RankedSuspect{.account = account, .windows = 1}).first->second.evidence +=
