@@ -39,8 +39,8 @@ The same scripted stories ran on the simulated cluster of each version, which co
 
 | cause | stories with more partial reports than 0.5.0, before | after |
 |---|---|---|
-| The first report of a job that had closed listed the launch before it | 62 | 0 |
-| A relaunch in the window of the stop was not taken for one, or a coordinator's with the same `run` was not | 9 | 0 |
+| The first report of a job that had closed listed the launch before it | 61 | 0 |
+| A relaunch in the window of the stop was not taken for one, or a coordinator's with the same `run` was not | 10 | 0 |
 | A coordinator gives the same blocks out in the window in which their processes closed, with the same `run` or none | 4 | 4, by one window |
 | No coordinator, the same `run`, and new worker numbers | 12 | 12: ten until `holdup dismiss`, and two by one window |
 
@@ -65,6 +65,9 @@ The last row stays, because its `run` says that it is the same launch. To overri
 | 1 | A worker was listed as `replaced` for no cause (5805440). | Open. It follows five windows that were given up. |
 | 1 | A job shed with no overload (5803974). | Open, in the shedder. |
 
+**Fresh seeds on the product as of the commit that split the audit,** with the slow links and the reuse of blocks as they then were. So far 4,450 `--elastic`, 800 `--lives` and 350 plain seeds of the same 20,000 have run, and none gave a false `complete`. Three fail: 5805440, 5803974 and 5803634. In the last, a dead process stays listed. By reading, its dismissal was in a window that was given up, which the simulated operator does not allow for.
+Of 180 `--reused` seeds one failed, through the simulated operator, and passes now.
+
 ### Checks that were changed
 
 Somebody else should read these.
@@ -86,7 +89,7 @@ These ran once each on real processes, at the commit that split the audit.
 | `replacement_that_is_cut_off_is_complete`, `cut_off_process_is_forgotten`, `new_coordinator_hides_a_process`, `dates_step steps=15,0` | They pass. |
 | `disk_images_lose_reports`, `failed_disk_is_never_drained`, `ordinary_stops_page`, `job_that_ends_in_an_outage_pages` | They pass. |
 | `token_rotation_blinds_jobs` | It fails. Nothing pages, but the job is unwatched until it restarts. |
-| `upgrade_blinds_and_pages` | It proved nothing, as its helper could not link the next release from this build. |
+| `upgrade_blinds_and_pages`, a few commits later | It passes, with a next release that I linked, as its helper cannot link a unity build. Each source had 600 events refused beside no partial report, and I did not compare the counts. |
 | `same_name.sh`, a few commits later | The two jobs still displace each other. It names both with `--job`, so neither name is a default. |
 
 ## Size

@@ -37,7 +37,7 @@ This is the table that the README of 0.5.0 carried. It names the test that was e
 | A key's share is off if a filter changes by under twofold while its records queue. | `EXPECT_OPEN_BUG` 345 | |
 | In Spark a round of one task can be called skew, and in Dask skew can get a wrong verdict. A slow link inside a collective names no rank. | `EXPECT_OPEN_BUG` 338 | That the adapters slow a job by under 2% has not been shown. Short Spark queries took 13% longer, and very short Dask tasks with keys of their own about 60%. |
 | A job that outgrows its link in steps sheds only after about 11 s, and its reports are that late meanwhile. `feed` loses events, and says so, if a trace is too heavy for longer than the grace. | `EXPECT_OPEN_BUG` 624, for the first | |
-| While several peers fail at once, a large job may shed with no overload. As an overload begins in a fleet, reports can be over 10 s late, and the recovery can take over 40 s. | `sim_open_943_*` | |
+| While several peers fail at once, a large job may shed with no overload. As an overload begins in a fleet, reports can be over 10 s late, and the recovery can take over 40 s. | `sim_open_943_late` | |
 | A wiped peer of a fleet can take many minutes to be ready. | `Fleet.AWipedPeerIsReadyInSecondsHoweverLongTheHistory` | |
 | A drain is very slow if every sync is, and does not end if the disk hangs while a pin is being written. In an idle cluster with full report budgets, a peer whose disk has failed is never drained if the others have restarted or a new peer has joined. Stop it and remove it instead. | `*.ADrainEndsThoughAllSyncsAreSlow`, `EXPECT_OPEN_BUG` 1015, 1198, 1262 | Other pacing of the copies did not help enough. |
 | Nothing waits for a second launch beside a job whose workers all run, and a process that starts and exits during an outage is in no report. The first is named later under `missed`, and the second says so on standard error. | | No design can list a process that nobody has heard of. |
