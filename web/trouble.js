@@ -97,6 +97,9 @@ export function findTrouble(view) {
   if (error && (live || !report)) return peerTrouble(view);
   if (!jobs) return loading("Asking the peer…");
   if (!job) return jobTrouble(view);
+  if (job.admitted === false && (live || job.last === null)) {
+    return trouble("Not admitted", "The job is running unwatched", job.refused, lastLink(job.last));
+  }
   if (report && report.early) return null;
   if (job.aged_out) return trouble("Ended", "The job’s reports have aged out");
   if (job.last === null) return job.running ? overdueTrouble(view) : trouble("Ended", "The job ended with no report");

@@ -16,6 +16,12 @@ def count_lost(stored: dict[int, int], load: Json) -> int:
     return sum(max(events - stored.get(window, 0), 0) for window, events in load["acknowledged"])
 
 
+def admitted_part(load: Json) -> Json:
+    """The windows of a job that had to wait for room, from the first that the cluster took."""
+    first = min(window for window, _ in load["acknowledged"])
+    return load | {"recorded": [(window, events) for window, events in load["recorded"] if window >= first]}
+
+
 def check_job(seen: list[Seen], load: Json) -> list[str]:
     """`load` is what the job's source said at its end."""
     recorded = {window: events for window, events in load["recorded"] if events}
@@ -37,19 +43,31 @@ def grade_fleet(
     stored: dict[str, dict[int, int]],
     loads: dict[str, Json],
     steady: range,
+    may_refuse: bool = False,
 ) -> Json:
     failures: list[str] = []
     verdicts: Counter[str] = Counter()
     delays: list[float] = []
     other_delays: list[float] = []
     found_after: list[float] = []
-    for shape, job in ((shape, job) for shape in shapes for job in shape.jobs):
+    refused = {job for job, load in loads.items() if load["refused"] and not load["acknowledged"]}
+    late = {
+        job
+        for job, load in loads.items()
+        if load["acknowledged"] and admitted_part(load)["recorded"] != list(map(tuple, load["recorded"]))
+    }
+    if (refused or late) and not may_refuse:
+        failures.append(f"{len(refused)} jobs were refused, and {len(late)} were admitted without their first events")
+    failures += [f"{job}: it was refused, and yet has reports" for job in refused if answers[job]]
+    for shape, job in ((shape, job) for shape in shapes for job in shape.jobs if job not in refused):
         truth = shape.truth
+        load = admitted_part(loads[job]) if job in late else loads[job]
+        start = load["recorded"][0][0]
         whole = [one for one in answers[job] if one.report["window"] in truth.windows]
-        own = check_job(answers[job], loads[job])
+        own = check_job(answers[job], load)
         for one in answers[job]:
             window = one.report["window"]
-            is_steady = window in steady and shape.start + STARTING_WINDOWS <= window < shape.end
+            is_steady = window in steady and start + STARTING_WINDOWS <= window < shape.end
             (delays if is_steady else other_delays).append(one.at - window - 1)
         judged = Counter(truth.judge(one.report) for one in whole)
         verdicts += judged
@@ -67,6 +85,8 @@ def grade_fleet(
     untold = len(failures) - MOST_FAILURES_TOLD
     return {
         "jobs": len(loads),
+        "jobs_refused": len(refused),
+        "jobs_admitted_late": len(late),
         "load_worst_lag_s": max(load["worst_lag_ms"] for load in loads.values()) / 1000,
         "events_recorded": sum(events for load in loads.values() for _, events in load["recorded"]),
         "events_acknowledged": sum(events for load in loads.values() for _, events in load["acknowledged"]),

@@ -5,7 +5,8 @@
 //
 // Each job has the client library's own courier, and connections of its own, so to the peers it is like any other. What
 // makes the load cheap is that the jobs of one shape have the same events, which are made and encoded once. As each job
-// ends, it prints a line of JSON with how many events of each window it recorded, and how many were acknowledged.
+// ends, it prints a line of JSON with how many events of each window it recorded, how many were acknowledged,
+// and whether it was told that the cluster had no room for it.
 #include <fmt/format.h>
 #include <sys/resource.h>
 
@@ -118,9 +119,11 @@ struct Source final : wire::Network {
             .run = shape.at("start").dump(),
             .workers = shape.at("workers"),
             .seeds = stage.cluster,
-            .on_settled = [this](const segment::Header& header, client::Fate fate) {
-              if (fate == client::Fate::acknowledged) acknowledged[window_of(header.slice)] += header.events;
-            }};
+            .on_settled =
+                [this](const segment::Header& header, client::Fate fate) {
+                  if (fate == client::Fate::acknowledged) acknowledged[window_of(header.slice)] += header.events;
+                },
+            .on_refusal = [this](const std::string& /*reason*/) { was_refused = true; }};
   }
   void call(const wire::Address& to, wire::Frame request, Nanos timeout, Respond respond) override {
     dialer.call(to, std::move(request), timeout, std::move(respond));
@@ -129,6 +132,7 @@ struct Source final : wire::Network {
 
   const std::string name;
   std::map<WindowId, std::uint64_t> acknowledged;
+  bool was_refused = false;
   wire::Dialer dialer;  // its connections refer to it, so it stays until the loop has stopped
   std::optional<client::Courier> courier;
 };
@@ -146,7 +150,9 @@ class Troop {
       for (const Json& job : shape_.at("jobs")) sources_.emplace_back(stage_, job, shape_);
     }
     for (; !recorder_.has_ended() && slice_start(next_ + 1) <= now; ++next_) send(now);
-    const auto is_idle = [](const Source& source) { return source.courier->idle(); };
+    const auto is_idle = [](const Source& source) {
+      return source.courier->idle() || (source.was_refused && source.courier->stream() == 0);
+    };
     done_ = recorder_.has_ended() && (std::ranges::all_of(sources_, is_idle) || now > slice_start(next_) + kFlushFor);
     if (done_) finish();
     return !done_;
@@ -168,6 +174,7 @@ class Troop {
       std::cout << Json{{"job", source.name},
                         {"recorded", recorded_},
                         {"acknowledged", source.acknowledged},
+                        {"refused", source.was_refused},
                         {"worst_lag_ms", worst_lag_ / kMillisecond},
                         {"problem", source.courier->problem()}}
                 << '\n';

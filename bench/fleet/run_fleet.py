@@ -41,6 +41,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--peers", type=int, default=6)
     parser.add_argument("--tls", action="store_true", help="give the cluster credentials")
     parser.add_argument("--kill", action="store_true", help="the last peer, at half time")
+    parser.add_argument("--may-refuse", action="store_true", help="a job that the cluster refuses is no failure")
     parser.add_argument("--load-cpus", help="run the jobs on these, as taskset takes them")
     parser.add_argument("--dir", type=Path, help="where the cluster's temporary directory goes")
     parser.add_argument("--json", action="store_true")
@@ -123,6 +124,8 @@ def measure(options: argparse.Namespace, cluster: Cluster) -> Json:
         loads = {load["job"]: load for part in playing for load in part.result()}
 
     def has_last_report(job: str) -> bool:
+        if not loads[job]["acknowledged"]:
+            return True
         return bool(answers[job] and answers[job][-1].report["window"] >= loads[job]["recorded"][-1][0])
 
     deadline = time.time() + SETTLE_S
@@ -133,15 +136,16 @@ def measure(options: argparse.Namespace, cluster: Cluster) -> Json:
     published = sum(status["counters"]["reports_published"] for status in statuses)
     analysed = sum(status["counters"]["windows_analysed"] for status in statuses)
     reports = max(sum(map(len, stored.values())), 1)
+    admitted = max(sum(bool(load["acknowledged"]) for load in loads.values()), 1)
     figures |= {
-        "cpu_ms_per_job_second": round(1000 * (figures["peer_cores"] + figures["etcd_cores"]) / options.jobs, 2),
+        "cpu_ms_per_job_second": round(1000 * (figures["peer_cores"] + figures["etcd_cores"]) / admitted, 2),
         "settled_after_s": round(time.time() - steady.stop),
         "peers_ready_at_end": sum(status["ready"] for status in statuses),
         "reports_published": published,
         "analyses_per_report": round(analysed / max(published, 1), 2),
         "disk_bytes_per_report": sum(status["reports"]["bytes"] for status in statuses) // reports,
     }
-    return {"seed": options.seed} | figures | grade_fleet(shapes, answers, stored, loads, steady)
+    return {"seed": options.seed} | figures | grade_fleet(shapes, answers, stored, loads, steady, options.may_refuse)
 
 
 def main() -> int:

@@ -129,6 +129,15 @@ groups:
           summary: "holdup is overloaded, and analyses only part of each second"
           description: "holdup status names the job. Add peers, or record fewer events."
 
+      - alert: HoldupJobsRefused
+        expr: max by (job) (holdup_refused_jobs) > 0
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: "holdup has no room for {{ $value }} jobs, which run unwatched"
+          description: "holdup status names them, and says what is short. Add peers or cores."
+
       - alert: HoldupWindowsNotAnalysed
         expr: sum by (job) (increase(holdup_windows_unanalysed_total[10m])) > 0
         labels:

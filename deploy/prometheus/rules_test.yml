@@ -377,3 +377,19 @@ tests:
           - {labels: '{alertname="HoldupMissingWorkers",job_name="fraud",tier="1"}', value: 1}
           - {labels: '{alertname="HoldupCheckpointsFailing",job_name="fraud",tier="1"}', value: 1}
           - {labels: '{alertname="HoldupObjectiveNotMeasured",job_name="fraud",tier="1"}', value: 1}
+
+  - name: jobs that wait their turn raise no alert, and those that stay refused raise one
+    interval: 30s
+    input_series:
+      - {series: 'holdup_refused_jobs{instance="a"}', values: 900 0 0 40 40 40 40 0}
+      - {series: 'holdup_refused_jobs{instance="b"}', values: 700 0 0 39 40 40 40 0}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: HoldupJobsRefused}
+      - eval_time: 3m
+        alertname: HoldupJobsRefused
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: holdup has no room for 40 jobs, which run unwatched
+              description: holdup status names them, and says what is short. Add peers or cores.
+      - {eval_time: 4m, alertname: HoldupJobsRefused}

@@ -91,7 +91,7 @@ Each has a paragraph of its own, so that changes to two of them merge. When you 
 
 **1330.** After an outage the present waits behind the backlog, for up to several minutes. Open.
 
-**1331.** Too many jobs collapse a cluster, and every job suffers. Open.
+**1331.** Too many jobs collapse a cluster, and every job suffers. Fixed: jobs are [admitted by measured CPU](../admission.md). `tests/peer/admission_test.cpp` fails without it.
 
 **1332.** A job of 16,384 workers has partial reports and undelivered events when a peer is killed. Open.
 

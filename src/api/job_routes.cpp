@@ -138,6 +138,19 @@ Entries own_entries(const Call& call, const JobFilter& wanted) {
                 {"waiting_for_peers", state.waiting_for_peers}});
   }
   for (auto& [name, job] : jobs) add_refusal(job, name, call.status);
+  const cluster::Admission& admission = *call.status.admission;
+  for (const auto& [name, waited] : admission.refused) {
+    if (!wanted(name)) continue;
+    // How its last launch ended says nothing of this one.
+    entry(name).update({{"admitted", false},
+                        {"fresh", false},
+                        {"ended", false},
+                        {"failed", false},
+                        {"silent", false},
+                        {"vanished", false},
+                        {"refused", fmt::format("The cluster has had no room for this job for {} s, because {}.",
+                                                waited / kSecond, admission.reason)}});
+  }
   return jobs;
 }
 

@@ -78,6 +78,9 @@ void add_peer(Exposition& out, const peer::Status& status, const Services& servi
   out.gauge("peers", "Peers in the cluster.", status.peers.size());
   out.gauge("peers_ready", "Peers that answer this one and have caught up.",
             std::ranges::count_if(status.peers, [](const peer::PeerState& peer) { return peer.live && peer.ready; }));
+  out.gauge("refused_jobs", "Jobs that the cluster has no room for.", status.admission->refused.size());
+  if (const auto room = status.admission->room)
+    out.gauge("room_for_jobs", "About how many more jobs of eight workers the cluster would admit.", *room);
   const auto disk = [&](const char* data, std::uint64_t bytes, std::uint64_t budget) {
     out.gauge("disk_bytes", "Bytes that this peer keeps.", bytes, {{"data", data}});
     out.gauge("disk_budget_bytes", "Bytes that this peer may keep.", budget, {{"data", data}});
@@ -277,6 +280,8 @@ Response get_metrics(const Call& call) {
   }
   const auto patient_until = std::chrono::steady_clock::now() + kWholeScrapePatience;
   for (const store::ReportStore::Range& range : call.services.backend.reports().jobs()) {
+    // A job that is refused is running, however its last launch ended.
+    if (status.admission->refused.contains(range.job)) continue;
     if (status.current && status.serves(range.job)) add_job(out, call, range, patient_until);
   }
   return {.type = "text/plain; version=0.0.4; charset=utf-8", .body = out.text()};

@@ -7,6 +7,7 @@
 #include "api/credential_health.hpp"
 #include "api/pin_store.hpp"
 #include "api/routes.hpp"
+#include "api/words.hpp"
 #include "base/limits.hpp"
 #include "peer/margin.hpp"
 
@@ -56,6 +57,17 @@ std::vector<std::string> warnings(const Call& call) {
   if (!call.services.credentials) return {};
   const std::string problem = health_of(*call.services.credentials, call.status.self, std::time(nullptr)).problem;
   return problem.empty() ? std::vector<std::string>() : std::vector{problem};
+}
+
+std::vector<std::string> refusals(const peer::Status& status) {
+  std::vector<std::string> found = status.refusals, names;
+  for (const auto& [name, waited] : status.admission->refused) names.push_back(fmt::format("'{}'", name));
+  if (!names.empty()) {
+    found.push_back(fmt::format("{} {}. The cluster has no room, because {}. Add peers or cores",
+                                names.size() > 1 ? "jobs" : "job", some_of(names, kMostJobProblems),
+                                status.admission->reason));
+  }
+  return found;
 }
 
 Json peer_json(const peer::PeerState& peer) {
@@ -112,7 +124,9 @@ Response get_status(const Call& call) {
        {"warnings", warnings(call)},
        {"tolerate", status.redundancy.tolerate()},
        {"survives", {{"peers", margin.peers}, {"zone", margin.zone}, {"text", peer::describe_margin(status)}}},
-       {"refusals", status.refusals},
+       {"refusals", refusals(status)},
+       {"refused_jobs", status.admission->refused.size()},
+       {"room_for_jobs", status.admission->room ? Json(*status.admission->room) : Json()},
        {"ledger", status.ledger_state},
        {"peers", std::move(peers)},
        {"jobs", std::move(jobs)},

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "assembler/capacity.hpp"
 #include "assembler/planner.hpp"
 #include "cluster/keepers.hpp"
 
@@ -100,7 +101,9 @@ Janitor::Transactions Janitor::expire_jobs() const {
   for (; !finished.empty() && transaction.writes.size() + kKeysOfAJob < kMaxDeletes; finished.erase(finished.begin())) {
     const std::string& name = *finished.begin()->second;
     const cluster::Job& job = *ledger.job(name);
-    const bool has_room = finished.size() <= kMaxFinishedJobs && bytes <= context_.memory.ledger / kFinishedJobsPart;
+    // Thousands of jobs may restart together, and each keeps its place meanwhile.
+    const bool are_few = finished.size() <= kMaxFinishedJobs || has_place(&job, context_.open_window());
+    const bool has_room = are_few && bytes <= context_.memory.ledger / kFinishedJobsPart;
     // One that closed with no report is kept while its next generation could be given windows that have been fenced.
     const WindowId kept_until = std::max(job.head + kKeepJobsWindows, job.record->last + kKeepSpansWindows);
     if (has_room && kept_until > context_.open_window()) break;

@@ -10,8 +10,8 @@ namespace {
 
 using cluster::JobRecord;
 
-WindowId first_wanted(const wire::Statement& hello, WindowId now, WindowId decided) {
-  return std::max({hello.window, now - Planner::kReachBackWindows, decided + 1});
+WindowId first_wanted(const wire::Statement& hello, WindowId now, const JobRecord& record) {
+  return std::max({hello.window, now - Planner::kReachBackWindows, record.decided + 1, record.earliest});
 }
 
 std::vector<wire::Seat> vacant_seats(const cluster::LedgerState& ledger, WindowId from) {
@@ -45,13 +45,13 @@ ledger::Transaction reopen(const cluster::LedgerState& ledger, const std::string
 }  // namespace
 
 ledger::Transaction create_job(const cluster::LedgerState& ledger, const std::string& name, StreamId stream,
-                               const wire::Statement& hello, WindowId now,
-                               const std::optional<store::Published>& last) {
-  const JobRecord record{.stream = stream, .decided = ledger.expired, .sealed = last ? last->window : 0};
+                               const wire::Statement& hello, WindowId now, const std::optional<store::Published>& last,
+                               WindowId earliest) {
+  const JobRecord record{
+      .stream = stream, .decided = ledger.expired, .sealed = last ? last->window : 0, .earliest = earliest};
   const cluster::SourceTable table{.generation = last ? unpack<cluster::Manifest>(last->manifest).spec.generation : 0,
                                    .runs = {{.launch = hello.launch}}};
-  ledger::Transaction transaction =
-      reopen(ledger, name, {}, record, table, first_wanted(hello, now, record.decided), now);
+  ledger::Transaction transaction = reopen(ledger, name, {}, record, table, first_wanted(hello, now, record), now);
   // Among thousands of jobs that begin in one second, two may well draw the same.
   transaction.conditions.push_back({cluster::keys::stream(stream), 0});
   transaction.writes.push_back({cluster::keys::stream(stream), ""});
@@ -63,10 +63,11 @@ ledger::Transaction create_job(const cluster::LedgerState& ledger, const std::st
 }
 
 ledger::Transaction open_job(const cluster::LedgerState& ledger, const std::string& name, const wire::Statement& hello,
-                             WindowId now) {
+                             WindowId now, WindowId earliest) {
   const cluster::Job& job = *ledger.job(name);
   JobRecord record = *job.record;
-  const WindowId first = first_wanted(hello, now, record.decided);
+  record.earliest = std::max(record.earliest, earliest);
+  const WindowId first = first_wanted(hello, now, record);
   if (record.is_closed()) return reopen(ledger, name, job, record, *job.table, first, now);
   if (record.last != JobRecord::kOpen) {
     record.last = JobRecord::kOpen;

@@ -5,12 +5,14 @@
 
 namespace holdup::assembler {
 
-// A job that the ledger does not know goes on from the report `last`, if it has had any.
+// A job that the ledger does not know goes on from the report `last`, if it has had any. `earliest` is as in
+// JobRecord.
 ledger::Transaction create_job(const cluster::LedgerState& ledger, const std::string& name, StreamId stream,
-                               const wire::Statement& hello, WindowId now, const std::optional<store::Published>& last);
+                               const wire::Statement& hello, WindowId now, const std::optional<store::Published>& last,
+                               WindowId earliest = 0);
 
 // Has no writes if the job takes the hello as it is.
 ledger::Transaction open_job(const cluster::LedgerState& ledger, const std::string& name, const wire::Statement& hello,
-                             WindowId now);
+                             WindowId now, WindowId earliest = 0);
 
 }  // namespace holdup::assembler

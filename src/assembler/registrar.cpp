@@ -62,7 +62,8 @@ bool is_full(const cluster::Job* job, const wire::Statement& statement) {
 
 }  // namespace
 
-Registrar::Registrar(cluster::Context& context) : context_(context) {
+Registrar::Registrar(cluster::Context& context, AdmissionControl& admission)
+    : context_(context), admission_(admission) {
   context.router.on<wire::Hello>([this](wire::Hello request) { return hello(std::move(request)); });
   context.router.on<wire::Introduction>([this](wire::Introduction caller) { return note_refusal(std::move(caller)); });
 }
@@ -89,6 +90,15 @@ wire::Task<wire::Hello::Reply> Registrar::hello(wire::Hello request) {
   }
   if (is_full(context_.ledger().job(filing.job), filing.statement)) {
     co_return wire::Hello::Reply{.reason = cluster::too_many_workers(), .over_limit = true};
+  }
+  if (!has_place(context_.ledger().job(filing.job), context_.open_window())) {
+    if (std::string reason = obstacle(filing); !reason.empty()) co_return defer(std::move(reason));
+    const Admit admit{{}, filing.job, filing.statement.launch.workers, filing.statement.window};
+    const Admit::Reply decision = co_await admission_.admit(admit);
+    if (!decision.admitted)
+      co_return wire::Hello::Reply{
+          .reason = decision.reason, .over_limit = decision.lasting, .unadmitted = decision.waits};
+    filing.earliest = decision.earliest;
   }
   std::string reason = co_await open(filing);
   if (!reason.empty()) co_return defer(std::move(reason));
@@ -123,13 +133,7 @@ std::string Registrar::obstacle(const Filing& filing) const {
   const wire::Launch& launch = filing.statement.launch;
   const bool is_planner_behind = window_start(ledger.spans_end() + 1) < context_.roll.time()->now + kLeastPlannedAhead;
   if (is_planner_behind && (job == nullptr || job->record->is_closed())) return "the next windows are being planned";
-  if (!is_running(job)) {
-    const auto running = [](const auto& other) { return is_running(&other.second); };
-    const std::size_t most = most_running_jobs(context_.memory);
-    if (ledger.jobs.size() >= most && static_cast<std::size_t>(std::ranges::count_if(ledger.jobs, running)) >= most) {
-      return fmt::format("the cluster is running its limit of {} jobs", most);
-    }
-  } else {
+  if (is_running(job)) {
     const std::vector<cluster::Run>& runs = job->table->runs;
     std::size_t sources = 0;
     for (const cluster::Run& run : runs) {
@@ -154,7 +158,7 @@ wire::Task<std::string> Registrar::open(const Filing& filing) {
     if (known) {
       const auto hello = within_reach(filing, context_.ledger().job(filing.job)->record->stream);
       if (!hello) co_return kHoldersInDoubt;
-      change = open_job(context_.ledger(), filing.job, *hello, context_.open_window());
+      change = open_job(context_.ledger(), filing.job, *hello, context_.open_window(), filing.earliest);
       if (change.writes.empty()) co_return "";
     }
     if (context_.loop.now() >= filing.deadline) co_return "the job is being opened";
@@ -219,7 +223,8 @@ wire::Task<std::string> Registrar::create(const Filing& filing) {
   const StreamId stream = stream_for(filing.job, now, context_.loop.random());
   const std::optional<wire::Statement> hello = within_reach(filing, stream);
   if (!hello) co_return kHoldersInDoubt;
-  co_await context_.mirror.commit(create_job(context_.ledger(), filing.job, stream, *hello, now, last));
+  co_await context_.mirror.commit(
+      create_job(context_.ledger(), filing.job, stream, *hello, now, last, filing.earliest));
   co_return "";
 }
 

@@ -7,19 +7,15 @@
 #include <map>
 #include <vector>
 
+#include "assembler/admission_control.hpp"
 #include "cluster/context.hpp"
 #include "wire/source_protocol.hpp"
 
 namespace holdup::assembler {
 
-// Every peer mirrors each job's records, and takes a connection from each of its sources.
-constexpr std::size_t most_running_jobs(const MemoryBudget& memory) {
-  return std::clamp<std::size_t>(memory.total / kMiB, 256, 16'384);
-}
-
 class Registrar {
  public:
-  explicit Registrar(cluster::Context& context);
+  Registrar(cluster::Context& context, AdmissionControl& admission);
 
  private:
   struct Filing {
@@ -27,6 +23,7 @@ class Registrar {
     Blob envelope;
     wire::Statement statement;
     Nanos deadline = 0;
+    WindowId earliest = 0;  // as in JobRecord
   };
 
   wire::Task<wire::Hello::Reply> hello(wire::Hello request);
@@ -46,6 +43,7 @@ class Registrar {
                                   WindowId window);
 
   cluster::Context& context_;
+  AdmissionControl& admission_;
   // The jobs for which this peer has a commit under way, and the hellos that wait for it.
   std::map<std::string, std::vector<wire::Promise<bool>>> changing_;
 };

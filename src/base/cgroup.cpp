@@ -79,20 +79,28 @@ CgroupLimits read_cgroup_limits(const fs::path& root) {
     std::ifstream file(path);
     if (const auto bytes = next_limit(file)) lower<std::uint64_t>(limits.memory_bytes, *bytes);
   };
+  // Returns whether it is the lowest so far.
   const auto read_quota = [&](std::istream& quota_file, std::istream& period_file) {
     const auto quota = next_limit(quota_file), period = next_limit(period_file);
-    if (quota && period) lower(limits.cores, static_cast<double>(*quota) / static_cast<double>(*period));
+    if (!quota || !period) return false;
+    const double cores = static_cast<double>(*quota) / static_cast<double>(*period);
+    lower(limits.cores, cores);
+    return limits.cores == cores;
   };
   for (const fs::path& group : cgroup_directories(root, "")) {
     read_memory(group / "memory.max");
     read_memory(group / "memory.high");
     std::ifstream both(group / "cpu.max");
-    read_quota(both, both);
+    if (!read_quota(both, both)) continue;
+    std::ifstream usage(group / "cpu.stat");  // begins with "usage_usec N"
+    limits.cpu_used = next_limit(usage.ignore(sizeof "usage_usec")).value_or(0) * 1000;
   }
   for (const fs::path& group : cgroup_directories(root, "memory")) read_memory(group / "memory.limit_in_bytes");
   for (const fs::path& group : cgroup_directories(root, "cpu")) {
     std::ifstream quota(group / "cpu.cfs_quota_us"), period(group / "cpu.cfs_period_us");
-    read_quota(quota, period);
+    if (!read_quota(quota, period)) continue;
+    std::ifstream usage(group / "cpuacct.usage");
+    limits.cpu_used = next_limit(usage).value_or(0);
   }
   return limits;
 }

@@ -13,6 +13,7 @@ namespace holdup {
 struct CgroupLimits {
   std::optional<std::uint64_t> memory_bytes;
   std::optional<double> cores;  // the CPU quota
+  std::int64_t cpu_used = 0;    // nanoseconds, by all processes of the group that has that quota
 };
 
 // `root` is where /proc and the groups' mounts are found.

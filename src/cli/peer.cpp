@@ -8,6 +8,7 @@
 
 #include "api/server.hpp"
 #include "base/cores.hpp"
+#include "base/cpu_meter.hpp"
 #include "cli/command.hpp"
 #include "cli/config_file.hpp"
 #include "cli/credential_watch.hpp"
@@ -134,6 +135,7 @@ bool run_boot(const Options& options, const MemoryBudget& memory) {
     return status.is_member && !status.voting ? status.state : "";
   };
   const store::DiskProbe probe(*directory);
+  CpuMeter meter;
   peer::Node node({.address = options.address,
                    .memory = memory,
                    .crash_file = options.directory / "crashes-v1",
@@ -145,7 +147,8 @@ bool run_boot(const Options& options, const MemoryBudget& memory) {
                    .zone = options.zone,
                    .tolerate = options.tolerate,
                    .split = options.split,
-                   .early_answers = options.early_answers},
+                   .early_answers = options.early_answers,
+                   .measure_cpu = [&] { return meter.read(runtime.loop().now(), ledger->status().pid); }},
                   runtime.loop(), runtime.network(), router, *ledger, segments, reports);
   PeerBackend backend(runtime, node, *ledger, reports);
 

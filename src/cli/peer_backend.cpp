@@ -82,7 +82,10 @@ wire::Task<> PeerBackend::refresh_status() {
     add_refusals(status);
     {
       const std::lock_guard lock(mutex_);
-      if (!with_jobs) status.jobs = std::move(status_.jobs);
+      if (!with_jobs) {
+        status.jobs = std::move(status_.jobs);
+        status.admission = status_.admission;
+      }
       status_ = std::move(status);
       refreshed_at_ = std::chrono::steady_clock::now();
     }

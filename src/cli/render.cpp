@@ -389,6 +389,10 @@ std::string render_latest(const Terminal& terminal, const Json& job, const Json&
 
 std::string render_stale(const Terminal& terminal, const Json& job, Nanos now) {
   const std::string name = text(job, "job");
+  if (!job.value("admitted", true)) {
+    return terminal.paragraph(Style::warning, fmt::format("Cannot tell: job '{}' has not been admitted", name)) +
+           terminal.paragraph(Style::plain, "It is running unwatched, and will be admitted once there is room.");
+  }
   const std::string last = job.value("aged_out", false) ? api::all_aged_out(name)
                            : job.at("last").is_null()
                                ? fmt::format("job '{}' has no report yet", name)

@@ -94,6 +94,8 @@ Table storage_table(const Json& status) {
   table.add({"second copies", status.at("repairing") ? "being restored" : "in place"});
   table.add({"reports", used("reports")});
   table.add({"pinned incidents", used("incidents"), "bundles: " + status.at("incidents").at("bundles").dump()});
+  if (const Json room = status.value("room_for_jobs", Json()); !room.is_null())
+    table.add({"room", room == 0 ? "none" : fmt::format("about {} more jobs", room.dump())});
   table.add({"ledger", status.value("ledger", "")});
   return table;
 }

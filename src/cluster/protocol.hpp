@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/cpu_use.hpp"
 #include "cluster/listed.hpp"
 #include "cluster/manifest.hpp"
 #include "cluster/turnout.hpp"
@@ -85,13 +86,17 @@ struct Health {
   bool fails_probe = false;   // see store::DiskProbe
   bool unread_logs = true;    // it may have raw events that it does not list
   std::set<wire::Address> lacks_reports_of;  // those that cannot read some reports which it lacks and would keep
+  CpuUse cpu;                                // lately
+  double events = 0;                         // that it took from sources in the last second
+  bool refuses_jobs = false;                 // it has a list of jobs that the cluster has no room for
 
   // If not, its copies do not count. It still lists them, from memory.
   bool disk_works() const { return accepting && !cannot_mend && !hung_disk && !fails_probe; }
   MSGPACK_DEFINE(boot, following, accepting, current, ready, drains, archived, damaged, slow_disk, repaired, stalled,
                  most_stalled, decoding_wait, why_not_ready, disk_full, regained, shed_spares, compared, pin_trouble,
                  no_room_for, room_bytes, live_bytes, short_of_room, strains, votes, cut_off, refiled, hung_disk,
-                 turn_length, reconciled, cannot_mend, fails_probe, unread_logs, lacks_reports_of, awaits_pins)
+                 turn_length, reconciled, cannot_mend, fails_probe, unread_logs, lacks_reports_of, awaits_pins, cpu,
+                 events, refuses_jobs)
 };
 
 // One window's analysis.

@@ -73,6 +73,7 @@ struct Node::Impl {
         disk_passes_probe(options.disk_passes_probe),
         context(options.address, loop, network, router, ledger, options.memory, options.crash_file),
         planner(context, options.split),
+        admission(context, {options.measure_cpu, options.assured_jobs}),
         padder(context, ledger),
         keeper(context, assembler.gate(), bodies, options.early_answers),
         steward(context, options.fleet_above),
@@ -219,7 +220,8 @@ struct Node::Impl {
 
   cluster::Bodies bodies{context, reports};
   assembler::Planner planner;
-  assembler::Registrar registrar{context};
+  assembler::AdmissionControl admission;
+  assembler::Registrar registrar{context, admission};
   assembler::Assembler assembler{
       context, {bodies, segments, [this](cluster::SliceManifest slice) { return exchange.load(std::move(slice)); }}};
   assembler::Janitor janitor{context};
@@ -267,6 +269,7 @@ Status Node::status(bool with_jobs) {
     status.jobs.reserve(context.ledger().jobs.size());
     for (const auto& [name, job] : context.ledger().jobs) status.jobs.push_back(impl_->describe(name, job));
     status.refusals = assembler::describe_second_launches(context.ledger());
+    status.admission = std::make_shared<cluster::Admission>(impl_->admission.status());
   }
 
   const store::SegmentStore::Usage segments = impl_->segments.usage();

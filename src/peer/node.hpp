@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "assembler/split_rule.hpp"
+#include "base/cpu_use.hpp"
 #include "base/memory_budget.hpp"
 #include "base/settings.hpp"
 #include "cluster/manifest.hpp"
@@ -42,6 +43,8 @@ class Node {
     bool early_answers = true;
     std::size_t fleet_above = kFleetAbove;           // running jobs; see cluster::Keeping
     std::optional<std::uint64_t> least_shed_weight;  // in place of cluster::kLeastShedWeight
+    std::function<CpuUse()> measure_cpu;             // these two as in assembler::AdmissionControl
+    std::size_t assured_jobs = kFleetAbove;
   };
 
   Node(Options options, wire::Loop& loop, wire::Network& network, wire::Router& router, ledger::Ledger& ledger,

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/units.hpp"
+#include "cluster/admission.hpp"
 #include "cluster/keeping.hpp"
 #include "cluster/redundancy.hpp"
 
@@ -91,7 +92,8 @@ struct Status {
   std::vector<Counter> counters;
   cluster::Redundancy redundancy;
   std::shared_ptr<const cluster::Keeping> keeping = std::make_shared<cluster::Keeping>();
-  std::vector<std::string> awaited_backups;  // see restoration.hpp
+  std::shared_ptr<const cluster::Admission> admission = std::make_shared<cluster::Admission>();  // with `jobs`
+  std::vector<std::string> awaited_backups;                                                      // see restoration.hpp
 
   // Whether this peer keeps the job's reports.
   bool serves(const std::string& job) const { return keeping->serves(self, job); }

@@ -87,8 +87,10 @@ struct Hello {
     // for that, as this one's `unacknowledged_from` covers them.
     WindowId window = 0;
     std::string reason;       // unless it is `filed`
-    bool over_limit = false;  // with `retry`: the job has too many workers, so its user should be told at once
-    MSGPACK_DEFINE(status, stream, window, reason, over_limit)
+    bool over_limit = false;  // with `retry`: the job does not fit, so its user should be told at once
+    bool unadmitted =
+        false;  // with `retry`: thousands of jobs may be waiting for room, so ask again only after a while
+    MSGPACK_DEFINE(status, stream, window, reason, over_limit, unadmitted)
   };
 };
 

@@ -2,6 +2,7 @@
 #include <list>
 
 #include "peer/node_fixture.hpp"
+#include "wire/source_protocol.hpp"
 
 namespace holdup::peer {
 namespace {

@@ -12,13 +12,21 @@ wire::Task<> administer(Stage& stage, peer::Node& node, peer::Order order, wire:
   }
 }
 
-peer::Node::Options options_of(const Machine& machine) {
+peer::Node::Options options_of(const Machine& machine, const Loop& loop) {
   peer::Node::Options options{machine.address, machine.settings.memory};
   options.zone = machine.place.zone;
   options.tolerate = machine.place.tolerate;
   options.split = machine.place.split;
   options.fleet_above = machine.settings.fleet_above;
   options.least_shed_weight = machine.settings.least_shed_weight;
+  options.assured_jobs = machine.settings.assured_jobs;
+  const double cores = machine.settings.cores;
+  if (cores == 0) return options;
+  options.measure_cpu = [&machine, &loop, cores, at = loop.now(), worked = Nanos{}]() mutable {
+    const auto more = static_cast<double>(loop.analysed_for - std::exchange(worked, loop.analysed_for));
+    const double own = more / static_cast<double>(loop.now() - std::exchange(at, loop.now()));
+    return CpuUse{.cores = cores, .busy = cores * std::min(own + machine.others_busy, 1.0), .own = cores * own};
+  };
   return options;
 }
 
@@ -31,8 +39,10 @@ Machine::Boot::Boot(Stage& stage, Machine& machine)
       network(stage.fabric, loop, machine.address),
       router(network),
       ledger(stage.world, stage.ledger, stage.fabric, loop, machine.address),
-      node(options_of(machine), loop, network, router, ledger, segments, reports),
-      began(stage.world.now()) {}
+      node(options_of(machine, loop), loop, network, router, ledger, segments, reports),
+      began(stage.world.now()) {
+  loop.analysis_time = machine.settings.analysis_time;
+}
 
 Machine::Machine(Stage& stage, wire::Address address, const Settings& settings)
     : address(std::move(address)), disk(stage.random), settings(settings), stage_(stage) {}

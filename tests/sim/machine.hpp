@@ -17,6 +17,9 @@ class Machine {
     std::size_t fleet_above = peer::Node::kFleetAbove;
     std::optional<std::uint64_t> least_shed_weight;
     store::SegmentStore::Memory segment_memory;
+    std::size_t assured_jobs = peer::Node::kFleetAbove;
+    double cores = 0;         // if set, the peer measures its CPU, all of which the analysis takes while it has work
+    Nanos analysis_time = 0;  // as in Loop
   };
 
   // What it keeps through all its boots.
@@ -66,8 +69,9 @@ class Machine {
   Disk disk;
   Settings settings;  // of its next boot
   Place place;
-  bool draining = false;  // an upkeep run has had the ledger say so, and its zone may no longer count
-  bool retired = false;   // it is never started again
+  double others_busy = 0;  // the part of its cores that other programs seem to take
+  bool draining = false;   // an upkeep run has had the ledger say so, and its zone may no longer count
+  bool retired = false;    // it is never started again
 
  private:
   Stage& stage_;

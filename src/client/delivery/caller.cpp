@@ -5,7 +5,6 @@
 namespace holdup::client {
 namespace {
 
-constexpr std::size_t kAdvisers = 3;
 constexpr Nanos kSilentAfter = 750 * kMillisecond;
 
 }  // namespace

@@ -11,6 +11,8 @@ namespace holdup::client {
 // Makes a courier's requests, and notes which peers answer. It may be destroyed with calls in flight.
 class Caller {
  public:
+  static constexpr std::size_t kAdvisers = 3;
+
   struct Hooks {
     std::function<void(const std::string& failure)> on_failure;  // before the request's own callback
     std::function<void()> after_reply;                           // after it, with a reply or without

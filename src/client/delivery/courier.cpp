@@ -31,7 +31,7 @@ Courier::Courier(wire::Loop& loop, wire::Network& network, Options options)
       registrar_(caller_, locator_, sources_, naming_.job(),
                  [this](const wire::Hello::Reply& reply, WindowId stated) { on_hello(reply, stated); }),
       first_tick_(loop, [this] {
-        for (const wire::Address& seed : options_.seeds) locator_.locate(seed);
+        locator_.begin();
         tick();
       }) {
   first_tick_.ring_within(0);
@@ -190,6 +190,10 @@ void Courier::on_name(const wire::ClaimName::Reply& reply) {
 }
 
 void Courier::on_hello(const wire::Hello::Reply& reply, WindowId stated) {
+  const bool has_no_room = reply.unadmitted && reply.over_limit;
+  locator_.set_refused(has_no_room);
+  // The cluster will never take a backlog of such a job.
+  if (has_no_room) backlog_.refuse(0, first_slice(window_at(locator_.present())));
   if (reply.status == wire::HelloStatus::refused) {
     turned_away_ = true;
     return note_refusal(reply.reason);

@@ -5,7 +5,8 @@ namespace {
 
 constexpr Nanos kLocateTimeout = 2 * kSecond;
 constexpr Nanos kLocateEvery = 500 * kMillisecond, kUrgentLocateEvery = 100 * kMillisecond;
-constexpr Nanos kProbeEvery = 250 * kMillisecond, kAskAllAfter = 250 * kMillisecond;
+constexpr Nanos kProbeEvery = 250 * kMillisecond, kAskAllAfter = 250 * kMillisecond, kFirstAskAllAfter = kSecond;
+constexpr Nanos kRefusedLocateEvery = 4 * kSecond;
 constexpr Nanos kStaleFor = 2 * kSecond;
 
 }  // namespace
@@ -16,6 +17,14 @@ std::optional<WindowId> Locator::first_window_without_span() const {
   }
   return std::nullopt;
 }
+
+void Locator::begin() {
+  for (std::size_t turn = 0; turn < std::min(Caller::kAdvisers, directory_.peers().size()); ++turn) {
+    if (const auto peer = caller_.adviser(turn)) locate(*peer);
+  }
+}
+
+Nanos Locator::interval() const { return is_refused_ ? kRefusedLocateEvery : kLocateEvery; }
 
 void Locator::locate(const wire::Address& peer) {
   const WindowId current = window_at(present());
@@ -51,13 +60,15 @@ void Locator::tick() {
   const Nanos now = caller_.loop().now();
   // Only the peers that were asked may be hung or waiting, and the cluster is silent only if all are.
   const Nanos unanswered_since = caller_.unanswered_since().value_or(now);
+  // Peers that are slow to answer a crowd's first calls would only get slower if each caller tried them all.
+  const Nanos ask_all_after = clock_.known() ? kAskAllAfter : kFirstAskAllAfter;
   for (const auto& [address, health] : directory_.peers()) {
     const bool probe_is_due = health.down && now - health.asked_at >= kProbeEvery;
-    const bool is_unasked = now - unanswered_since >= kAskAllAfter && health.asked_at <= unanswered_since;
+    const bool is_unasked = now - unanswered_since >= ask_all_after && health.asked_at <= unanswered_since;
     if (probe_is_due || is_unasked) locate(address);
   }
-  const bool urgent = !clock_.known() || first_window_without_span();
-  if (now - located_at_ < (urgent ? kUrgentLocateEvery : kLocateEvery)) return;
+  const bool urgent = !clock_.known() || (!is_refused_ && first_window_without_span());
+  if (now - located_at_ < (urgent ? kUrgentLocateEvery : interval())) return;
   if (const auto peer = caller_.adviser(turn_++)) locate(*peer);
   located_at_ = now;
   // The last window's watermark may be yet to come.
@@ -65,6 +76,6 @@ void Locator::tick() {
   directory_.forget_before(std::min(backlog_.oldest_window().value_or(last), last));
 }
 
-Nanos Locator::until_due() const { return std::max<Nanos>(located_at_ + kLocateEvery - caller_.loop().now(), 0); }
+Nanos Locator::until_due() const { return std::max<Nanos>(located_at_ + interval() - caller_.loop().now(), 0); }
 
 }  // namespace holdup::client

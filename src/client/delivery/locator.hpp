@@ -27,7 +27,10 @@ class Locator {
         whereabouts_(whereabouts),
         hooks_(std::move(hooks)) {}
 
-  void locate(const wire::Address& peer);
+  // Asks a few of the seeds. Each costs a handshake, and thousands of sources may begin together.
+  void begin();
+  // While the cluster has no room for the job, it needs no spans, and asks less often.
+  void set_refused(bool is_refused) { is_refused_ = is_refused; }
   // Makes the requests that are due.
   void tick();
   Nanos until_due() const;
@@ -38,7 +41,9 @@ class Locator {
   const ClusterClock& clock() const { return clock_; }
 
  private:
+  void locate(const wire::Address& peer);
   std::optional<WindowId> first_window_without_span() const;
+  Nanos interval() const;
 
   Caller& caller_;
   Directory& directory_;
@@ -49,6 +54,7 @@ class Locator {
   ClusterClock clock_;
   Nanos located_at_ = 0;
   std::uint64_t turn_ = 0;
+  bool is_refused_ = false;
 };
 
 }  // namespace holdup::client

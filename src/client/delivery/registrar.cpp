@@ -9,6 +9,8 @@ namespace {
 
 constexpr Nanos kHelloTimeout = 2 * kSecond;
 constexpr Nanos kFileAgainAfter = 100 * kMillisecond, kFileElsewhereAfter = 300 * kMillisecond;
+// And up to as long again, so that jobs do not ask together. The second is for one that has been refused for seconds.
+constexpr Nanos kAskForRoomAfter = 500 * kMillisecond, kAskAgainForRoomAfter = 2 * kSecond;
 
 }  // namespace
 
@@ -52,6 +54,10 @@ void Registrar::file(Source& source, const wire::Address& peer, WindowId open_fr
     const bool filed = reply && reply->status == wire::HelloStatus::filed;
     // The goodbye of a short life follows its first hello at once. Other repeats wait, as their reasons may last.
     next_try_[statement.source] = caller_.loop().now() + (filed && !asker->registered() ? 0 : kFileAgainAfter);
+    if (reply && reply->unadmitted) {
+      const Nanos least = reply->over_limit ? kAskAgainForRoomAfter : kAskForRoomAfter;
+      next_try_[statement.source] = caller_.loop().now() + least + static_cast<Nanos>(caller_.loop().random() % least);
+    }
     if (filed) asker->note_filed(statement, reply->window);
     if (reply) on_reply_(*reply, statement.window);
   };

@@ -53,6 +53,11 @@ void Loop::offload(wire::Lane lane, StreamId stream, Callback work, Callback don
     if (survey_time > 0 && (light_stream == 0 || stream != light_stream))
       queue_on(survey_lane_free_at_, world_.random.between(survey_time / 2, survey_time * 3 / 2));
   }
+  if (lane == wire::Lane::analysis && analysis_time > 0) {
+    const Nanos length = world_.random.between(analysis_time / 2, analysis_time * 3 / 2);
+    queue_on(analysis_lane_free_at_, length);
+    after(delay, [this, length] { analysed_for += length; });
+  }
   after(delay, [this, work = std::move(work), done = std::move(done)]() mutable {
     work();
     after(world_.random.delay(20 * kMicrosecond), std::move(done));

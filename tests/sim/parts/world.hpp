@@ -98,12 +98,14 @@ class Loop final : public wire::Loop {
   Nanos survey_time = 0;      // if set, surveys take about this long each, one after another
   StreamId light_stream = 0;  // whose surveys are spared that
   std::uint64_t surveys = 0;
+  Nanos analysis_time = 0;  // if set, the analysis lane's steps take about this long each, one after another
+  Nanos analysed_for = 0;   // the sum of those
 
  private:
   World& world_;
   World::Gate* gate_;
   Nanos origin_;
-  Nanos disk_hangs_until_ = 0, commit_lane_free_at_ = 0, survey_lane_free_at_ = 0;
+  Nanos disk_hangs_until_ = 0, commit_lane_free_at_ = 0, survey_lane_free_at_ = 0, analysis_lane_free_at_ = 0;
 };
 
 }  // namespace holdup::sim

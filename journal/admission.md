@@ -1,0 +1,45 @@
+# Admitting jobs by measured CPU
+
+**Problem.** Jobs were admitted by memory alone, and small jobs never shed. So a cluster that was offered more than its CPU could carry fell behind on every job, filled its stores, and then got slower still (1331).
+A trial with a fixed limit showed three further things: racing hellos overshot it, jobs that were admitted late brought backlogs that stalled the cluster again, and a peer's loss is harmless from half load but not from three quarters.
+
+## What is measured
+
+| option | why not |
+|---|---|
+| Jobs for each core | A job's cost differs several times with its workers, events, sources and machine. |
+| The peer's own CPU, against its cores | The peers of `holdup up` share their cores, and each would count them all. |
+| Admit until reports are late | That finds the cliff, and leaves no room for a lost peer. It is kept as a second condition, for disks and the ledger. |
+| The time that threads wait to run | It rises only near the cliff. |
+| **How busy the cores that the peer may use are, whoever uses them** | Chosen. It needs no knowledge of who shares what. |
+
+Alone, that would refuse everything on a machine that others fill. So 32 jobs are always admitted, time at low priority counts as spare, and the peers together may always use a quarter of one machine.
+
+## Who decides
+
+| option | why not |
+|---|---|
+| Each peer takes its share of the room | Shares of a stale count add up to more than the room, and no peer has the whole list of refused jobs. |
+| A compare-and-swap on a counter | It allows one opening for each round trip to the ledger, with all other peers' tries wasted. |
+| **One peer decides, and counts its grants until the ledger shows them** | Chosen. Two may decide for a moment as peers fail, which costs a second's allowance at most. |
+
+At first each peer admitted a small cluster's jobs by itself, to spare a call. With commits held up for 400 ms, that gave six places where three were assured, so it went.
+
+## Wrong guesses
+
+The simulation found each of these.
+
+- **An idle cluster says nothing of how a job's cost is shared among machines.** The measured share was 0, and its floor a twelfth, so three peers took 21 jobs that overloaded them. The floor is now an even share.
+- **No measurement meant no bound.** For half a second after all peers had restarted, waiting jobs took the places of jobs that were restarting.
+- From that followed, on paper, that **a stall makes jobs look cheap**. A job now counts as measured only as far as reports really flow.
+
+## Figures
+
+These are single runs of `bench/fleet/run_fleet.py --may-refuse` on five cores that the load shared, on a machine that was otherwise full.
+
+FIGURES
+
+## Open
+
+- Jobs that all grow after their admission can still fill the cluster, since small jobs do not shed and no job is put out.
+- A place is held for five minutes at most. A job that stays away for longer is a new job.

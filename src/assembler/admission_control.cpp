@@ -1,0 +1,219 @@
+#include "assembler/admission_control.hpp"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cmath>
+#include <deque>
+#include <limits>
+
+namespace holdup::assembler {
+namespace {
+
+constexpr Nanos kMeasureEvery = kSecond, kSurveyEvery = 250 * kMillisecond, kCopyListEvery = kSecond;
+// Room that is taken is not given back, so a quiet moment must not pass for room, and a rise must count at once.
+constexpr std::size_t kFewReadings = 2, kManyReadings = 8;
+constexpr Nanos kAdmitTimeout = 400 * kMillisecond;
+// A grant that the ledger does not show by then was not used.
+constexpr Nanos kGrantLasts = 5 * kSecond;
+// A job that has waited longer is refused, and no longer merely in line. Its backlog would then cost more than its
+// first window's grace does anyway.
+constexpr WindowId kShortWaitWindows = 6;
+constexpr Nanos kForgetRefusedAfter = 8 * kSecond;
+constexpr std::size_t kMostRefusedListed = 32'768;
+
+// Every peer mirrors each job's records, and takes a connection from each of its sources.
+std::size_t most_running_jobs(const MemoryBudget& memory) {
+  return std::clamp<std::size_t>(memory.total / kMiB, 256, 16'384);
+}
+
+// Of the newest so many.
+CpuUse mean_use(const std::deque<CpuUse>& readings, std::size_t count) {
+  CpuUse mean{.cores = readings.front().cores};
+  count = std::min(count, readings.size());
+  for (std::size_t i = 0; i < count; ++i) {
+    for (const auto part : {&CpuUse::busy, &CpuUse::own, &CpuUse::loop, &CpuUse::reports})
+      mean.*part += readings[i].*part / static_cast<double>(count);
+  }
+  return mean;
+}
+
+Supply supply_of(const cluster::Context& context) {
+  const cluster::Redundancy redundancy(context.ledger());
+  Supply supply;
+  std::vector<wire::Address> staying;
+  for (const auto& [peer, record] : context.ledger().peers) {
+    if (!record->is_to_stay()) continue;
+    staying.push_back(peer);
+    const auto& health = context.roll.health(peer);
+    if (!health) continue;
+    supply.live[peer] = health->cpu;
+    supply.events += health->events / redundancy.copies();
+  }
+  int lost = redundancy.tolerate();
+  for (const wire::Address& peer : staying) {
+    if (redundancy.zones_bind()) lost = std::max(lost, redundancy.in_zone_of(peer, staying));
+  }
+  supply.survivors = std::max<std::ptrdiff_t>(std::ssize(staying) - lost, 1);
+  return supply;
+}
+
+}  // namespace
+
+AdmissionControl::AdmissionControl(cluster::Context& context, Options options)
+    : context_(context), options_(std::move(options)) {
+  context.router.on<Admit>([this](Admit request) -> wire::Task<Admit::Reply> { co_return decide(request); });
+  context.router.on<ListRefused>([this](ListRefused /*request*/) -> wire::Task<ListRefused::Reply> {
+    ListRefused::Reply reply;
+    const Nanos now = context_.loop.now();
+    for (const auto& [job, refused] : refused_) reply.jobs[job] = {now - refused.since, now - refused.asked_at};
+    co_return reply;
+  });
+  if (options_.measure) scope_.spawn(keep_measuring());
+  scope_.spawn(keep_list());
+}
+
+wire::Task<> AdmissionControl::keep_measuring() {
+  for (std::deque<CpuUse> readings;;) {
+    const Nanos began = context_.loop.now();
+    const cluster::Counters before = context_.counters;
+    co_await wire::sleep(context_.loop, readings.empty() ? kSurveyEvery : kMeasureEvery);
+    const auto rate = [&](std::uint64_t cluster::Counters::*count) {
+      return static_cast<double>(context_.counters.*count - before.*count) * kSecond /
+             static_cast<double>(context_.loop.now() - began);
+    };
+    context_.roll.own_health().events = rate(&cluster::Counters::events_stored);
+    CpuUse latest = options_.measure();
+    latest.reports = rate(&cluster::Counters::reports_published);
+    if (latest.cores == 0) continue;
+    readings.push_front(latest);
+    if (readings.size() > kManyReadings) readings.pop_back();
+    context_.roll.own_health().cpu =
+        std::ranges::max(mean_use(readings, kFewReadings), mean_use(readings, kManyReadings), {}, &CpuUse::busy);
+  }
+}
+
+wire::Task<> AdmissionControl::keep_list() {
+  for (bool was_refusing = false;;) {
+    co_await wire::sleep(context_.loop, kCopyListEvery);
+    const wire::Address peer = decider();
+    if (peer != context_.self.peer && context_.roll.health(peer)->refuses_jobs) {
+      const auto reply = co_await wire::call(context_.network, peer, ListRefused{}, kCopyListEvery);
+      const Nanos now = context_.loop.now();
+      if (reply) {
+        for (const auto& [job, ago] : reply->jobs) refused_[job] = {now - ago.first, now - ago.second};
+      }
+    }
+    std::erase_if(refused_, [this](const auto& each) {
+      return context_.loop.now() - each.second.asked_at > kForgetRefusedAfter ||
+             has_place(context_.ledger().job(each.first), context_.open_window());
+    });
+    context_.roll.own_health().refuses_jobs = !refused_.empty();
+    const cluster::Admission known = refused_.empty() ? cluster::Admission{} : status();
+    if (!std::exchange(was_refusing, !known.refused.empty()) && was_refusing)
+      spdlog::warn("the cluster refuses new jobs, because {}", known.reason);
+  }
+}
+
+wire::Address AdmissionControl::decider() const {
+  for (const auto& [peer, record] : context_.ledger().peers) {
+    if (context_.roll.responsive(peer) && context_.roll.health(peer)->following && !context_.roll.health(peer)->cut_off)
+      return peer;
+  }
+  return context_.self.peer;
+}
+
+wire::Task<Admit::Reply> AdmissionControl::admit(Admit request) {
+  request.now = context_.open_window();
+  const wire::Address peer = decider();
+  if (peer == context_.self.peer) co_return decide(request);
+  const auto reply = co_await wire::call(context_.network, peer, std::move(request), kAdmitTimeout);
+  co_return reply.value_or(Admit::Reply{.reason = "the peer that admits jobs is slow to answer"});
+}
+
+void AdmissionControl::survey() {
+  const Nanos now = context_.loop.now();
+  if (surveyed_at_ && now < *surveyed_at_ + kSurveyEvery) return;
+  const Nanos elapsed = std::min(now - surveyed_at_.value_or(now - kSecond), kSecond);
+  surveyed_at_ = now;
+  const WindowId window = context_.open_window();
+  std::erase_if(grants_, [&](const auto& each) {
+    return now - each.second.at > kGrantLasts || has_place(context_.ledger().job(each.first), window);
+  });
+  demand_ = Demand::of(context_.ledger(), window);
+  demand_.jobs += grants_.size();
+  demand_.running += grants_.size();
+  for (const auto& [job, grant] : grants_) demand_.committed += grant.units;
+  constexpr double kAny = std::numeric_limits<double>::infinity();
+  capacity_ =
+      options_.measure ? capacity_of(supply_of(context_), demand_, options_.assured_jobs) : Capacity{kAny, kAny};
+  allowance_ =
+      std::min(allowance_ + capacity_.per_second * static_cast<double>(elapsed) / kSecond, capacity_.per_second);
+}
+
+std::string AdmissionControl::obstacle() const {
+  if (demand_.jobs < options_.assured_jobs) return "";
+  if (const std::size_t most = most_running_jobs(context_.memory); demand_.running >= most)
+    return fmt::format("the peers' memory is enough for only {} jobs", most);
+  if (capacity_.room <= 0) return capacity_.limit;
+  return allowance_ > 0 ? "" : "many jobs are starting, and it admits them a few at a time";
+}
+
+Admit::Reply AdmissionControl::decide(const Admit& request) {
+  const Nanos now = context_.loop.now();
+  const WindowId window = request.now;
+  if (!context_.mirror.fresh() || window == 0) return {.reason = "the cluster is not ready"};
+  survey();
+  if (const auto grant = grants_.find(request.job); grant != grants_.end()) {
+    grant->second.at = now;
+    return {.admitted = true, .earliest = grant->second.earliest};
+  }
+  if (has_place(context_.ledger().job(request.job), window)) return {.reason = "the job is being opened"};
+
+  if (!obstacle().empty()) {
+    if (refused_.size() < kMostRefusedListed) refused_.try_emplace(request.job, Refused{.since = now});
+    const auto listed = refused_.find(request.job);
+    if (listed != refused_.end()) listed->second.asked_at = now;
+    context_.roll.own_health().refuses_jobs = true;
+    const bool lasting = listed == refused_.end() || now - listed->second.since > kShortWaitWindows * kWindowLength;
+    // A library prints each wording once, so this has no figures.
+    return {.reason = lasting ? "the cluster is full, so it has refused this job and takes none of its events. The job "
+                                "will be admitted once there is room; see `holdup status`"
+                              : "the job is waiting to be admitted",
+            .waits = true,
+            .lasting = lasting};
+  }
+
+  // A long backlog, as after an outage, is taken only from time that no other job is waiting for.
+  const double units = units_of(request.workers == 0 ? kUsualWorkers : request.workers);
+  const WindowId backlog = window - std::clamp<WindowId>(request.from, 0, window);
+  const double with_backlog = units * std::max(static_cast<double>(backlog) / kShortWaitWindows, 1.0);
+  const bool keeps_backlog = backlog <= kShortWaitWindows ||
+                             (refused_.empty() && (demand_.jobs < options_.assured_jobs || with_backlog <= allowance_));
+  const Grant& grant = grants_[request.job] = {now, units, keeps_backlog ? 0 : window};
+  refused_.erase(request.job);
+  if (demand_.jobs++ >= options_.assured_jobs) allowance_ -= keeps_backlog ? with_backlog : units;
+  ++demand_.running;
+  capacity_.room -= units;
+  return {.admitted = true, .earliest = grant.earliest};
+}
+
+cluster::Admission AdmissionControl::status() {
+  survey();
+  cluster::Admission status{.reason = obstacle()};
+  if (std::isfinite(capacity_.room)) {
+    const auto left = [](std::size_t most, std::size_t taken) { return most - std::min(most, taken); };
+    const auto by_cpu = static_cast<std::size_t>(std::ceil(std::max(capacity_.room, 0.0) / units_of(kUsualWorkers)));
+    status.room = std::max(left(options_.assured_jobs, demand_.jobs),
+                           std::min(by_cpu, left(most_running_jobs(context_.memory), demand_.running)));
+  }
+  if (status.reason.empty()) status.reason = "it admits new jobs only as fast as it finds room";
+  const Nanos now = context_.loop.now();
+  for (const auto& [job, refused] : refused_) {
+    if (!has_place(context_.ledger().job(job), context_.open_window())) status.refused[job] = now - refused.since;
+  }
+  return status;
+}
+
+}  // namespace holdup::assembler

@@ -1,0 +1,84 @@
+// Decides whether a job that has no place in the cluster gets one (capacity.hpp).
+//
+// One peer decides for all: the first, by address, that answers and follows the ledger. It counts what it has granted
+// until the ledger shows it, so hellos that race at different peers cannot take the same room. It also remembers the
+// jobs that it has refused, and the other peers copy that list for their readers. Nothing here is stored: a peer that
+// takes over works the room out from the ledger and the pings, and refused jobs keep asking.
+#pragma once
+
+#include "assembler/capacity.hpp"
+#include "cluster/admission.hpp"
+#include "cluster/context.hpp"
+
+namespace holdup::assembler {
+
+struct Admit : wire::PeerRequest<102> {
+  std::string job;
+  std::uint32_t workers = 0;  // 0 if it is elastic
+  WindowId from = 0;          // the first window that it has events of
+  WindowId now = 0;           // which the peer that decides may not know
+  MSGPACK_DEFINE(job, workers, from, now)
+
+  struct Reply {
+    bool admitted = false;
+    WindowId earliest = 0;  // if it is: the job may have no window before this one
+    std::string reason;     // if it is not
+    bool waits = false;     // for room
+    bool lasting = false;   // it has waited for seconds
+    MSGPACK_DEFINE(admitted, earliest, reason, waits, lasting)
+  };
+};
+
+struct ListRefused : wire::PeerRequest<103> {
+  MSGPACK_DEFINE()
+
+  struct Reply {
+    std::map<std::string, std::pair<Nanos, Nanos>> jobs;  // how long ago each first asked, and last asked
+    MSGPACK_DEFINE(jobs)
+  };
+};
+
+class AdmissionControl {
+ public:
+  struct Options {
+    std::function<CpuUse()> measure;  // since the last call. Without it, only memory bounds the jobs
+    // So many jobs are admitted whatever the measurements say, and with all their backlog.
+    std::size_t assured_jobs = 0;
+  };
+
+  AdmissionControl(cluster::Context& context, Options options);
+
+  wire::Task<Admit::Reply> admit(Admit request);
+  cluster::Admission status();
+
+ private:
+  struct Refused {
+    Nanos since = 0, asked_at = 0;
+  };
+  struct Grant {
+    Nanos at = 0;
+    double units = 0;
+    WindowId earliest = 0;
+  };
+
+  wire::Task<> keep_measuring();
+  wire::Task<> keep_list();
+  wire::Address decider() const;
+  // Brings what follows `surveyed_at_` up to date, unless it is recent.
+  void survey();
+  // Why no job can begin now; empty if one can.
+  std::string obstacle() const;
+  Admit::Reply decide(const Admit& request);
+
+  cluster::Context& context_;
+  const Options options_;
+  std::map<std::string, Refused> refused_;
+  std::map<std::string, Grant> grants_;  // that the last survey did not find in the ledger
+  std::optional<Nanos> surveyed_at_;
+  Demand demand_;         // with the grants
+  Capacity capacity_;     // likewise
+  double allowance_ = 0;  // the units that may begin now
+  wire::Scope scope_;
+};
+
+}  // namespace holdup::assembler

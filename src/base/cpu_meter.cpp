@@ -1,0 +1,78 @@
+#include "base/cpu_meter.hpp"
+
+#include <sched.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <ctime>
+#include <fstream>
+#include <sstream>
+
+namespace holdup {
+namespace {
+
+Nanos cpu_time(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return time.tv_sec * kSecond + time.tv_nsec;
+}
+
+Nanos cpu_time_of(int pid) {
+  clockid_t clock = 0;
+  return pid != 0 && clock_getcpuclockid(pid, &clock) == 0 ? cpu_time(clock) : 0;
+}
+
+// A core is spare while it is idle, or runs a program of low priority that would make way for this process.
+std::map<int, Nanos> read_spare_times(const std::filesystem::path& root) {
+  cpu_set_t allowed;
+  sched_getaffinity(getpid(), sizeof allowed, &allowed);
+  const bool outranks_nice = getpriority(PRIO_PROCESS, 0) <= 0;
+  const Nanos tick = kSecond / sysconf(_SC_CLK_TCK);
+  std::map<int, Nanos> spare;
+  std::ifstream file(root / "proc/stat");
+  std::string line;
+  std::getline(file, line);  // the sum over all cores
+  while (std::getline(file, line) && line.starts_with("cpu")) {
+    int core = 0;
+    Nanos user = 0, nice = 0, system = 0, idle = 0, awaiting_disk = 0;
+    std::istringstream(line.substr(3)) >> core >> user >> nice >> system >> idle >> awaiting_disk;
+    if (CPU_ISSET(core, &allowed)) spare[core] = (idle + awaiting_disk + (outranks_nice ? nice : 0)) * tick;
+  }
+  return spare;
+}
+
+}  // namespace
+
+CpuUse CpuMeter::read(Nanos now, int member) {
+  const CgroupLimits limits = read_cgroup_limits(root_);
+  const Times times{.at = now,
+                    .process = cpu_time(CLOCK_PROCESS_CPUTIME_ID),
+                    .loop = cpu_time(CLOCK_THREAD_CPUTIME_ID),
+                    .member = cpu_time_of(member),
+                    .group = limits.cpu_used,
+                    .spare = read_spare_times(root_)};
+  const std::optional<Times> before = std::exchange(last_, times);
+  if (!before || now <= before->at) return {};
+  // A member that has been started again counts from nothing.
+  const auto rate = [&](Nanos from, Nanos to) {
+    return static_cast<double>(std::max<Nanos>(to - from, 0)) / static_cast<double>(now - before->at);
+  };
+  double cores = 0, spare = 0;
+  for (const auto& [core, time] : times.spare) {
+    if (!before->spare.contains(core)) continue;
+    cores += 1;
+    spare += rate(before->spare.at(core), time);
+  }
+  const double own = rate(before->process, times.process) + rate(before->member, times.member);
+  if (limits.cores) {
+    cores = std::min(cores, *limits.cores);
+    spare = std::min(spare, *limits.cores - rate(before->group, times.group));
+  }
+  return {.cores = cores,
+          .busy = std::min(std::max(cores - spare, own), cores),
+          .own = own,
+          .loop = rate(before->loop, times.loop)};
+}
+
+}  // namespace holdup
