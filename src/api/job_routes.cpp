@@ -142,6 +142,7 @@ Entries own_entries(const Call& call, const JobFilter& wanted) {
   for (const auto& [name, waited] : admission.refused) {
     if (!wanted(name)) continue;
     // How its last launch ended says nothing of this one.
+    entry(name).erase("breached");
     entry(name).update({{"admitted", false},
                         {"fresh", false},
                         {"ended", false},

@@ -34,6 +34,9 @@ struct FakeCluster {
         if (time() < goodbye_due) return respond(wire::to_frame(type, wire::Hello::Reply{}));
       }
       if (!answers_hellos) return unanswered.push_back(respond);
+      if (is_full)
+        return respond(
+            wire::to_frame(type, wire::Hello::Reply{.reason = "full", .over_limit = true, .unadmitted = true}));
       if (hello_status == wire::HelloStatus::filed) stated.push_back(statement);
       const WindowId window = std::max({statement.window, window_of(open_from), first_window});
       respond(wire::to_frame(type, wire::Hello::Reply{hello_status, stream, window, "the job is past a limit"}));
@@ -128,7 +131,7 @@ struct FakeCluster {
   std::vector<wire::Address> peers;
   WindowId first_window = 0, last_window = std::numeric_limits<WindowId>::max();  // that have a span
   wire::HelloStatus hello_status = wire::HelloStatus::filed;
-  bool keeps_segments = true, answers_hellos = true;
+  bool keeps_segments = true, answers_hellos = true, is_full = false;
   Nanos goodbye_takes = 0, goodbye_due = 0;  // it is deferred for so long from its first try
   std::string reason = "it is spoilt", notice;
   StreamId stream = 1;
