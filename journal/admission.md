@@ -13,7 +13,7 @@ A trial with a fixed limit showed three further things: racing hellos overshot i
 | The time that threads wait to run | It rises only near the cliff. |
 | **How busy the cores that the peer may use are, whoever uses them** | Chosen. It needs no knowledge of who shares what. |
 
-Alone, that would refuse everything on a machine that others fill. So 32 jobs are always admitted, time at low priority counts as spare, and the peers together may always use a quarter of one machine.
+Alone, that would refuse everything on a machine that others fill. So 32 jobs are always admitted, and the peers together may always use a quarter of one machine.
 
 ## Who decides
 
@@ -27,17 +27,25 @@ At first each peer admitted a small cluster's jobs by itself, to spare a call. W
 
 ## Wrong guesses
 
-The simulation found each of these.
+The simulation found the first two.
 
 - **An idle cluster says nothing of how a job's cost is shared among machines.** The measured share was 0, and its floor a twelfth, so three peers took 21 jobs that overloaded them. The floor is now an even share.
 - **No measurement meant no bound.** For half a second after all peers had restarted, waiting jobs took the places of jobs that were restarting.
 - From that followed, on paper, that **a stall makes jobs look cheap**. A job now counts as measured only as far as reports really flow.
+- **Programs of low priority do not make way** for a process of another session or control group. Their time first counted as spare, and beside such compilers 323 jobs were admitted, whose slowest 1% of reports took 2.6 s.
+- **A refused job is not free.** At three requests a second each, 1,118 of them on six peers with TLS left room for only 82 jobs. Such a job now asks every few seconds, and a source first dials three seeds, not all.
 
 ## Figures
 
 These are single runs of `bench/fleet/run_fleet.py --may-refuse` on five cores that the load shared, on a machine that was otherwise full.
 
-FIGURES
+| offered | admitted | cores of peers and etcd | reports: median, slowest 1%, worst | |
+|---|---|---|---|---|
+| 1,200 on three peers | 232 | 1.8 | 0.61 s, 1.06 s, 1.11 s | the first version |
+| 1,000 on three peers | 248 | 1.3 | 0.52 s, 0.84 s, 0.99 s | compilers filled the cores |
+| 1,000 on three peers, TLS | 162 | 1.5 | 0.99 s, 3.08 s, 3.85 s | likewise, and the load lagged by 0.7 s |
+
+In each, every acknowledged event was in its report, and every verdict was right.
 
 ## Open
 

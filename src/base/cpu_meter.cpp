@@ -1,7 +1,6 @@
 #include "base/cpu_meter.hpp"
 
 #include <sched.h>
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -23,11 +22,10 @@ Nanos cpu_time_of(int pid) {
   return pid != 0 && clock_getcpuclockid(pid, &clock) == 0 ? cpu_time(clock) : 0;
 }
 
-// A core is spare while it is idle, or runs a program of low priority that would make way for this process.
+// Programs of low priority leave nothing spare, as they make way only for others of their own session or control group.
 std::map<int, Nanos> read_spare_times(const std::filesystem::path& root) {
   cpu_set_t allowed;
   sched_getaffinity(getpid(), sizeof allowed, &allowed);
-  const bool outranks_nice = getpriority(PRIO_PROCESS, 0) <= 0;
   const Nanos tick = kSecond / sysconf(_SC_CLK_TCK);
   std::map<int, Nanos> spare;
   std::ifstream file(root / "proc/stat");
@@ -37,7 +35,7 @@ std::map<int, Nanos> read_spare_times(const std::filesystem::path& root) {
     int core = 0;
     Nanos user = 0, nice = 0, system = 0, idle = 0, awaiting_disk = 0;
     std::istringstream(line.substr(3)) >> core >> user >> nice >> system >> idle >> awaiting_disk;
-    if (CPU_ISSET(core, &allowed)) spare[core] = (idle + awaiting_disk + (outranks_nice ? nice : 0)) * tick;
+    if (CPU_ISSET(core, &allowed)) spare[core] = (idle + awaiting_disk) * tick;
   }
   return spare;
 }
