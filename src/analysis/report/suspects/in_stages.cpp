@@ -21,6 +21,7 @@ struct StageUse {
   // The value that most machines reach.
   std::int64_t typical(auto measure) const {
     std::vector<std::int64_t> values;
+    values.reserve(machines.size());
     for (const auto& [machine, use] : machines) values.push_back(measure(use));
     return low_median(std::move(values));
   }

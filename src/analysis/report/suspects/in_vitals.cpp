@@ -54,6 +54,7 @@ ProcessSigns signs_in(const Case& now, const std::vector<Ratio>& shares, const P
 void add_halts(const std::vector<ProcessSigns>& all, PlaceChanges& changes) {
   for (std::size_t i = 0; i < kHalts.size(); ++i) {
     std::vector<Ratio> parts;
+    parts.reserve(all.size());
     for (const ProcessSigns& process : all) parts.push_back(process.halted[i]);
     const Ratio typical = low_median(std::move(parts));
     for (const ProcessSigns& process : all) {
