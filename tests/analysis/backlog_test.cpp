@@ -57,6 +57,12 @@ struct Reading {
   }
 };
 
+// Its input has grown by a quarter since its usual was learnt, and it can now read half of that.
+TEST(Gain, OfAStreamThatFallsBehindIsUpToItsPresentInput) {
+  const Reading job{.gap = Reading::from(ms(10), ms(8)), .fetch = Reading::from(ms(1), ms(31) / 2)};
+  EXPECT_NEAR(job.play(24).back()["verdict"].value("gain", 0.0), 2, 0.1);
+}
+
 // With and without a name for what the sources wait for.
 class Backlog : public testing::TestWithParam<bool> {
  protected:

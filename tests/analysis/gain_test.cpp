@@ -17,6 +17,13 @@ TEST(Gain, AStageThatIsTheLimitIsToldSteadilyHowManyMoreWorkersWillDo) {
   EXPECT_FALSE(mended["verdict"].contains("more_workers"));
 }
 
+// Steps take 0.7 s, and from 20 s on, 2.3 s. Some windows then have none, and the others look as good as ever.
+TEST(Gain, IsCountedOverWholeStepsThatHaveBecomeLongerThanAWindow) {
+  const auto cost = [](WorkerId id, Nanos now) { return id == 3 && now >= ms(20'000) ? ms(2300) : ms(700); };
+  const std::vector<Json> all = computing(cost).play(60);
+  for (const Json& report : std::span(all).subspan(32)) EXPECT_NEAR(report["verdict"].value("gain", 0.0), 3.29, 0.2);
+}
+
 TEST(Gain, OneSlowWorkerNeedsNoMore) {
   const Stream stream{.cost = [](WorkerId id, Nanos now) { return id == 2 && now > ms(10'000) ? ms(150) : ms(40); }};
   const Json verdict = reports(stream.write(20), 20).back()["verdict"];

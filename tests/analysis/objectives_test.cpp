@@ -1,6 +1,7 @@
 // Objectives: how they are read, what is measured for them, and how long a breach has lasted.
 #include <gmock/gmock.h>
 
+#include "analysis/elastic.hpp"
 #include "analysis/objectives/terms.hpp"
 #include "analysis/script.hpp"
 
@@ -64,8 +65,8 @@ struct Feed {
   Nanos begins = 0, tells_latency_until = kMaxAmount;
   bool tells_backlog = true, ends = false;
 
-  Script write(int windows) const {
-    Script script(2);
+  Script write(int windows, WorkerId workers = 2) const {
+    Script script(workers);
     const Nanos end = windows * kSecond - ms(ends ? 500 : 0);
     std::vector<Nanos> arrivals{begins + ms(1)};
     while (arrivals.back() < end) arrivals.push_back(arrivals.back() + gap(arrivals.back()));
@@ -195,6 +196,24 @@ TEST(Objective, NoneIsMetByAJobThatHasFallenSilent) {
 
   for (SealedWindow& window : std::span(windows).subspan(8)) window.spec.terminated = {0, 1};
   EXPECT_EQ(course(reports(windows)).substr(8), "??????");
+}
+
+TEST(Objective, AJobThatCarriedOnWithoutAWorkerStillEnds) {
+  Script script = Feed{.ends = true}.write(16, 3);
+  script.run(2, 0, "score", 1);
+  script.wait(2, ms(5));
+  script[2].silent_from = ms(3000);
+  std::vector<SealedWindow> windows = jobs::as_elastic(held_to("throughput=3000", script, 16));
+  for (SealedWindow& window : std::span(windows).subspan(3)) window.spec.silent = {2};
+  EXPECT_EQ(course(reports(windows)), "?..............?");
+}
+
+TEST(Objective, TheyAreStillMeasuredWhileTheClusterShedsLoad) {
+  std::vector<SealedWindow> windows = held_to(kAllFour, Feed{.tells_latency_until = 0}.write(20), 20);
+  for (SealedWindow& window : std::span(windows).subspan(8)) window.spec.shed = 6;
+  const std::vector<Json> all = reports(windows);
+  for (std::size_t objective = 0; objective < 4; ++objective)
+    EXPECT_EQ(course(all, objective).substr(8), std::string(12, '.')) << all.back()["objectives"];
 }
 
 TEST(Objective, LatencyThatIsNotToldIsEstimatedFromPathsAndQueues) {

@@ -1,5 +1,6 @@
 #include "analysis/judge/incident.hpp"
 
+#include "analysis/judge/gain.hpp"
 #include "analysis/judge/planned_work.hpp"
 #include "analysis/judge/recess.hpp"
 
@@ -38,25 +39,6 @@ bool same_fault(const Case& now, const Finding& a, const Finding& b) {
   // A link has two ends, which need have nothing else in common.
   const bool near_origin = incident.origin.first == kNobody || now.share_a_machine(incident.origin, b.witness);
   return a.overlaps(b) || (runs_on && near_origin && now.share_a_machine(a.witness, b.witness));
-}
-
-// The job's throughput shows what a new fault leaves of its speed. Of any other, the path gives a guess.
-void follow_pace(const Case& now, const Verdict& verdict, Incident& incident) {
-  const Finding& finding = verdict.findings.front();
-  if ((verdict.fading || verdict.hides_a_fault()) && incident.pace > 0) return;
-  const bool shows = !is_standing(finding) && verdict.symptom.throughput;
-  const Ratio left = shows ? *verdict.symptom.throughput : kOne - verdict.cost;
-  // Results may all but cease for a moment, but no fix gains more than the culprit is slow.
-  const Evidence& evidence = finding.evidence;
-  const bool compares = evidence.in_thousandths() && (!shows || left < kCollapsed);
-  const Ratio least =
-      compares ? std::min(kOne, ratio(evidence.like > 0 ? evidence.typical : evidence.past, evidence.value)) : 0;
-  // A path that lies wholly in the culprit does not show what would limit the job next.
-  if (!shows && std::max(left, least) < kLeastActive) return;
-  const Ratio pace = std::max({left, least, percent(1)});
-  // Later windows count more, as the first may hold time from before the fault.
-  const int windows = incident.pace == 0 ? 1 : std::min(incident.windows, 2 * kLearning * now.span);
-  incident.pace += 2 * (pace - incident.pace) / (windows + 1);
 }
 
 }  // namespace
@@ -101,10 +83,10 @@ void follow_incident(const Case& now, Verdict& verdict) {
     incident.finding = finding;
   if (finding.culprit.is_accused() && !finding.culprit.in_network() && incident.origin.first == kNobody)
     incident.origin = finding.witness;
-  incident.calm = 0;
   incident.faded = verdict.fading && !verdict.symptom.is_slower();
   incident.windows = std::min(incident.windows, kMostLessons) + 1;
   follow_pace(now, verdict, incident);
+  incident.calm = 0;
   incident.lost = bounded(incident.lost + times(kWindowLength, verdict.cost));
 }
 

@@ -218,6 +218,17 @@ struct RunnerUp {
   MSGPACK_DEFINE(excess, slowness, witness, old_link)
 };
 
+// The work that an incident has left done, and that was due meanwhile. gain.cpp explains it.
+struct Shortfall {
+  std::int64_t done = 0, due = 0;  // fading sums, up to the last output
+  std::int64_t open = 0;           // due since then
+  std::int64_t usual = 0;          // in a window, as the incident began
+  int windows = 0, open_windows = 0;
+  bool has_begun = false;  // there has been an output to count from
+
+  MSGPACK_DEFINE(done, due, open, usual, windows, open_windows, has_begun)
+};
+
 struct Incident {
   WindowId began = 0;                // or 0 if there is none
   Finding finding;                   // its latest that named anything
@@ -230,9 +241,11 @@ struct Incident {
   Ratio pace = 0;            // the part of its speed that it has left the job, over its last few steps; or 0 if unknown
   int unnamed = 0;           // windows in a row in which it has been unexplained
   int unlike = 0;            // windows in a row in which its stage has been slow in another way
+  Shortfall shortfall;
 
   bool goes_on() const { return began != 0 && calm == 0; }
-  MSGPACK_DEFINE(began, finding, origin, windows, calm, lost, standing, faded, unexplained, pace, unlike, unnamed)
+  MSGPACK_DEFINE(began, finding, origin, windows, calm, lost, standing, faded, unexplained, pace, unlike, unnamed,
+                 shortfall)
 };
 
 // A stop that passes by itself and names no machine, such as a checkpoint or the wait for the next batch.

@@ -21,12 +21,13 @@ struct Scene {
   bool is_idle = false;  // it says that no input is waiting, or its sources wait for some, and nothing is at work
 };
 
-// Each worker has ended, or was told to stop.
+// Each worker has ended, was told to stop, or was lost from an elastic job that carried on without it.
 bool is_over(const Case& now) {
   const WindowSpec& spec = now.seen.spec;
   const auto is_done = [&](WorkerId id) {
     const Member& member = now.members[id];
-    return now.seen.is_among(spec.terminated, id) || (!member.is_alive() && !now.seen.is_among(spec.silent, id));
+    return now.seen.is_among(spec.terminated, id) || member.written_off > 0 ||
+           (!member.is_alive() && !now.seen.is_among(spec.silent, id));
   };
   return spec.unanalysed == Unanalysed::no && std::ranges::all_of(now.seen.ids(), is_done);
 }
@@ -111,10 +112,11 @@ std::optional<Nanos> latency_by_queues(const Scene& scene, const Reading& throug
   const auto path = symptom.measures.find("latency");
   // Paths have no length in a window whose outputs all came straight from a timer, so the last length fades.
   const Nanos length = past.path = path == symptom.measures.end() ? past.path - past.path / kManyRuns : path->second;
-  if (scene.now.totals.in_lock_step) return std::nullopt;
-  if (!symptom.flow.backlog || throughput.value.value_or(0) == 0)
-    return scene.now.keeps_up && !scene.is_partial ? std::optional(length) : std::nullopt;
-  const std::int64_t waiting = scene.now.totals.input.least + std::max<std::int64_t>(scene.verdict.next.flow.queued, 0);
+  const JobTotals& totals = scene.now.totals;
+  if (totals.in_lock_step || totals.lacking > 0) return std::nullopt;
+  if (totals.readers.telling < std::max(totals.readers.count, 1) || throughput.value.value_or(0) == 0)
+    return scene.now.keeps_up ? std::optional(length) : std::nullopt;
+  const std::int64_t waiting = totals.input.least + std::max<std::int64_t>(scene.verdict.next.flow.queued, 0);
   return std::max(length, scale(waiting, kSecond * kOne, *throughput.value));
 }
 

@@ -38,7 +38,9 @@ Json briefs_json(const Case& now, const Verdict& verdict, std::span<const Findin
 // By what factor throughput would rise. A second finding has only the path to go by.
 Ratio gain_of(const Case& now, const Verdict& verdict, const Finding& finding) {
   const bool is_verdict = &finding == verdict.findings.data();
-  const bool has_lost_throughput = is_verdict && verdict.symptom.slowdown >= kAllowance;
+  const Incident& incident = verdict.next.incident;
+  const bool is_counted_slower = incident.shortfall.due > 0 && kOne - incident.pace >= kAllowance;
+  const bool has_lost_throughput = is_verdict && (verdict.symptom.slowdown >= kAllowance || is_counted_slower);
   if (finding.certain || !(has_lost_throughput || is_saturated(now)) || verdict.health == Verdict::Health::stopped)
     return 0;
   if (is_verdict && verdict.health == Verdict::Health::fine && !verdict.next.incident.standing) return 0;
