@@ -21,6 +21,8 @@ The fourth row is what shipped. Its two changes were made together, and were cho
 
 **The goal is missed.** The last row suggests that it is out of reach on faults of 20 s: the truth is a mean over ten seconds in which the job's pace may swing tenfold, and a report can know only the seconds before it. What remains beyond that is the baseline. The drills use the calm just before the fault, evaluations included, and the judge uses its median. One skewed training job still gets 1.25 for a true 1.96. I guessed that its usual was learnt during the fault, but fixing the usual changed nothing.
 
+On the simulated suite the error went from 4% and 53% to 3% and 50%, with the same count of right verdicts.
+
 Most of the nine faults with no gain have no right verdict, or stop the job.
 
 The two new tests under `Gain` were not run against the old estimate.
