@@ -75,6 +75,14 @@ For 334, I let a spell of under twofold yield to any other gross finding. Three 
 They had risen from 5.94 to 6.33 in a healthy hour, which is 46 and 49 spells, and within chance. Eight are confirmed. I read three of the jobs that have those. In two the outputs really stood still for seconds, and in one the job really had an outage. The other 41 spells are leads, and are left to part 2.
 On those 1,500 jobs (`--mixed --tell 50 --first-seed 170000000`), needless restarts fell from 3 to 1 with this work, and no other total changed.
 
+## After the second reading
+
+[The second reading](second-reading-of-needless-pages.md) found three things.
+
+- A stream that fell to 3% in its first seconds never paged. A fall to under an eighth of the first pace, at once or in steps, is now a harm (`FirstSeconds.NorACollapse*`).
+- The excuse renews itself if the second fall comes within 12 steps of learning the first. That is meant, for state that fills by degrees, and the same bound now ends it.
+- Input that came every 600 ms after a short backlog drew one confirmed `starved` window, by the test of a single quiet source (`Flow.NorIsThatOnOneWhichEnds*`).
+
 ## Tests that were changed
 
 | test | was | is |

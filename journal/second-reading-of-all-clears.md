@@ -11,6 +11,7 @@ I had not written [the fixes](all-clears-and-doubts.md). I read them, and tried 
 | 1350 | One of three pipelines of two stages dies. | a confirmed `silent_worker` in 3 s |
 | 1002 | A paced job's requests are never answered. | `unknown` from 3 s |
 | 1121 | 200 tenants run a plain function, or a lambda. | one operator |
+| 348 | A real rank fails under `python -m mpi4py`, by `exit` with a message, beside a thread, or by `os._exit`. These ran after the fixes had landed. | listed |
 
 ## Forms that did not
 
@@ -23,6 +24,7 @@ I had not written [the fixes](all-clears-and-doubts.md). I read them, and tried 
 | 5 | 1319 | Every rank is throttled for half of its time from the start. | "Evenly at its limit", with no word of the quota. |
 | 6 | 1121 | The tenants run a `partial`, a bound method or a built-in function, or each comes back once. | about one operator for each tenant |
 | 7 | 343 | Steps of 2.5 s slow by 30% over ten minutes. | `none`, though it says that the usual has slipped to 79% |
+| 8 | 348 | A real rank calls `sys.exit(1)` in an interpreter that runs under another name. | never listed |
 
 ## What the events cannot tell
 

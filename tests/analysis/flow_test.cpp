@@ -105,6 +105,12 @@ TEST(Flow, NorIsThatOnABacklogWhichIsNotTold) {
   EXPECT_THAT(answers(all, 64), Each(HasSubstr("starved")));
 }
 
+TEST(Flow, NorIsThatOnOneWhichEndsWithinSeconds) {
+  Pipeline job = with_untold_backlog(ms(200'000));
+  job.gap = [](Nanos) { return ms(600); };
+  EXPECT_THAT(answers(job.play(40), 0), Each(Not(HasSubstr("starved"))));
+}
+
 TEST(Flow, AfterLongAtFullSpeedLessInputMayBeASlowFetch) {
   const std::vector<Json> all = with_untold_backlog(ms(800'000)).play(150);
   EXPECT_EQ(count_harmed(all), 0);
@@ -151,6 +157,19 @@ TEST(FirstSeconds, MayEndLateOrByDegrees) {
 TEST(FirstSeconds, ExcuseNoSlowdownAfterThem) {
   const std::vector<Json> all = slowing_at(ms(25'000)).play(70);
   EXPECT_EQ(count_harmed(std::span(all).subspan(28)), 42);
+}
+
+TEST(FirstSeconds, NorACollapseAtOnceOrInSteps) {
+  const std::vector<Cost> costs{[](WorkerId, Nanos now) { return ms(now < ms(12'000) ? 10 : 300); },
+                                [](WorkerId, Nanos now) {
+                                  return ms(now < ms(8000) ? 10 : now < ms(33'000) ? 40 : 160);
+                                }};
+  for (const Cost& cost : costs) {
+    Pipeline job = slowing_at(0);
+    job.cost = cost;
+    const std::vector<Json> all = job.play(100);
+    EXPECT_EQ(count_harmed(std::span(all).subspan(50)), 50);
+  }
 }
 
 TEST(FirstSeconds, NorASlowMachineOrAGrowingBacklog) {

@@ -35,6 +35,13 @@ bool is_settling(const Case& now, const std::string& rate) {
   return has_slowed ? steps < kMemory : steps * now.before.job.span < kLasting;
 }
 
+// However many steps that took, it is more than state costs.
+bool has_collapsed(const Case& now, const Verdict& verdict) {
+  const ChangeOfPace& change = now.before.change_of_pace;
+  const Ratio learnt = change.rate.empty() ? kOne : ratio(usual_of(now, change.rate), change.earlier);
+  return times(learnt, verdict.next.harm.throughput) < kCollapsed;
+}
+
 // The stage gets through as many records as ever, and the outputs do not say how many each of them stands for.
 bool may_have_larger_steps(const Case& now, const Verdict& verdict) {
   if (verdict.findings.empty() || verdict.symptom.counted) return false;
@@ -109,7 +116,7 @@ void allow_for_change_of_pace(const Case& now, Verdict& verdict) {
   }
   const std::string rate = rate_in_use(now);
   if (verdict.health != Verdict::Health::slower || rate.empty() || !rests_on_its_pace_alone(verdict) ||
-      !(is_settling(now, rate) || may_have_larger_steps(now, verdict)))
+      !((is_settling(now, rate) && !has_collapsed(now, verdict)) || may_have_larger_steps(now, verdict)))
     return;
   verdict.may_be_routine = true;
   if (verdict.next.age % now.span != 0 || change.steps >= kLasting) return;

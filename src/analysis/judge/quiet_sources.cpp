@@ -18,6 +18,8 @@ class Sources : WaitGraph {
     const bool has_pure_sources = std::ranges::any_of(
         workers_, [&](WorkerId id) { return now_.members[id].source && !now_.members[id].receives; });
     if (now_.withholds || (!has_pure_sources && awaits_answers())) return {};
+    const bool has_left_a_backlog = now_.before.flow.basis == FlowPast::Basis::backlog &&
+                                    symptom_.flow.short_of_input && has_its_input(now_, symptom_.flow);
     bool between_batches = true;  // for every source, a pause this long is usual
     Ratio busy = 0, usual_busy = 0, blocked = 0, flow = 0, usual_flow = 0;
     for (const WorkerId id : workers_) {
@@ -39,7 +41,8 @@ class Sources : WaitGraph {
       const Nanos quiet = std::max(is_quiet(id) ? member.heard.since() : 0,
                                    is_overdue(member.input) && swamped_.empty() ? member.input.since() : 0);
       const bool reads = !member.receives && member.usual_records > 0 &&
-                         2 * times(records_read(worker), kOne * kOne) >= member.usual_records;
+                         (2 * times(records_read(worker), kOne * kOne) >= member.usual_records ||
+                          (has_left_a_backlog && records_read(worker) > 0));
       if (free && !reads && (collapsed || quiet > 0 || (polls_in_vain(id))))
         found.push_back(root_of_waits(Trouble::starved, static_cast<int>(id), kNobody, std::max(quiet, kPatience)));
     }
