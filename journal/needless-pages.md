@@ -89,3 +89,7 @@ On those 1,500 jobs (`--mixed --tell 50 --first-seed 170000000`), needless resta
 |---|---|---|
 | `OpenBug.ARanksOwnCheckpoint*`, `OpenBug.BatchesThatGrow*` | expected failures | `Interlude.ARanksOwnCheckpointIsAHabit*`, which is stricter, and `Batches.ThoseThatGrowByVeryManyRuns*`, which expects the standing finding in place of an all-clear |
 | `Upgrade.AUsualThatWasLearntOnABacklog*` | It made its old `starved` report with bug 1311. | It makes that report with no input after the backlog. Its assertions are the same. |
+
+## A lead that was not followed
+
+On 79 streams of `--interludes --tell 50 --first-seed 592000000`, the totals are the same before and after. But both have 114 false spells, 17 of them confirmed, in about one healthy hour. That is far more than in mixed jobs, and was not traced.
