@@ -77,7 +77,7 @@ On those 1,500 jobs (`--mixed --tell 50 --first-seed 170000000`), needless resta
 
 ## After the second reading
 
-[The second reading](second-reading-of-needless-pages.md) found three things.
+A second reading found three things.
 
 - A stream that fell to 3% in its first seconds never paged. A fall to under an eighth of the first pace, at once or in steps, is now a harm (`FirstSeconds.NorACollapse*`).
 - The excuse renews itself if the second fall comes within 12 steps of learning the first. That is meant, for state that fills by degrees, and the same bound now ends it.
