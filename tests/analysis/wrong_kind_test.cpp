@@ -235,6 +235,18 @@ TEST(WrongKind, TheFirstTasksOfANewStageAreNotSlow) {
   EXPECT_OPEN_BUG(346, answers(all, 0), Each(Not(HasSubstr("slow_operator"))));
 }
 
+TEST(WrongKind, TheFewRanksThatAreStillInARareStageAreNamed) {
+  for (const WorkerId first_late : {6, 7}) {
+    const auto work = [&](WorkerId id, Nanos now) {
+      if (now < kTroubleBegins) return std::vector<Piece>{{"train", ms(40), 100}};
+      return std::vector<Piece>{{"save", id >= first_late ? ms(30'000) : ms(2000)}};
+    };
+    const Json verdict = Ranks{work}.play(30).back()["verdict"];
+    EXPECT_THAT(verdict["text"], HasSubstr(first_late == 6 ? "but not worker 6, worker 7." : "but not worker 7."));
+    EXPECT_THAT(verdict["advice"], Not(HasSubstr("No one machine")));
+  }
+}
+
 TEST(WrongKind, TheReportsOfTwoSecondsShowASlowRank) {
   const auto all = computing([](WorkerId id, Nanos) { return id == 3 ? ms(300) : ms(100); }).play(2);
   EXPECT_OPEN_BUG(346, answers(all, 1), Not(Contains("fine none")));

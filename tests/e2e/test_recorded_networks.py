@@ -56,3 +56,9 @@ def test_a_fetch_from_a_process_that_stands_still_is_put_down_to_that_process() 
     """A task on machine3 waits for the executor on machine2, whose signs show it stopped from the 35th second."""
     verdicts = verdicts_of("spark-frozen-server")[34:-1]
     assert {(v["kind"], v["host"], v["cause"]) for v in verdicts} == {("slow_worker", "machine2.holdup.test", "paused")}
+
+
+def test_credits_that_come_late_are_no_delay_of_the_way_back() -> None:
+    """Four workers of `holdup synth`. From the fifth second, what worker 3 sends to worker 1 takes 430 ms more."""
+    verdicts = verdicts_of("synth-link-with-credits")[6:-1]
+    assert {(verdict["kind"], verdict["from"], verdict["to"]) for verdict in verdicts} == {("slow_link", 3, 1)}

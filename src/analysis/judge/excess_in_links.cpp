@@ -79,8 +79,8 @@ class LinkJudge {
     for (auto& [id, link] : links_) time_by_round_trip(id, link);
     for (const auto& [account, charge] : now_.path.charges) {
       if (account.activity != Activity::message || account.subject == account.object) continue;
-      const PieceId id(account.subject, account.object);
-      if (charge.slowest_delay < 0) time_by_wait(id, charge.time);
+      PieceId id(account.subject, account.object);
+      if (charge.slowest_delay < 0) id = time_by_wait(id, charge.time);
       if (const auto link = links_.find(id); link != links_.end()) link->second.on_path += charge.time / now_.span;
     }
     std::vector<Witness> witnesses;
@@ -237,17 +237,27 @@ class LinkJudge {
     link.fitful = false;
   }
 
-  // A worker that waits on an idle one is waiting for the network, though no event shows the message.
-  void time_by_wait(PieceId id, Nanos on_path) {
+  // A worker that waits on an idle one is waiting for the network, though no event shows the message. That may be a
+  // credit, which is late because the data that earns it is. So the wait goes to the way back if that way's messages
+  // are all slow and this way's are not. Returns the link that it went to.
+  PieceId time_by_wait(PieceId id, Nanos on_path) {
     const Nanos wait = std::max(now_.seen.workers.at(id.first).most(&WorkerSummary::longest_wait),
                                 now_.seen.workers.at(id.second).most(&WorkerSummary::longest_wait));
-    const auto known = links_.find(id);
-    if (on_path < kScheduling || now_.members[id.second].bystander ||
-        (known != links_.end() && known->second.age == 0 && known->second.delay >= kScheduling))
-      return;
+    if (on_path < kScheduling || now_.members[id.second].bystander) return id;
+    const auto least_on = [&](PieceId way) {
+      const auto link = now_.seen.links.find(way);
+      return link == now_.seen.links.end() || link->second.woken + link->second.queued < 2 ? -1 : link->second.least;
+    };
+    const auto is_the_slow_way = [&](PieceId way) {
+      const Nanos least = least_on(way), back = least_on({way.second, way.first});
+      return 2 * least >= wait && back >= 0 && times(back, kLinkSpread) < least && clock_error(way) < least / 2;
+    };
+    if (const PieceId back(id.second, id.first); is_the_slow_way(back)) id = back;
     LinkPast& link = links_[id];
-    link.delay = std::min(on_path, wait);
+    if (link.age == 0 && link.delay >= kScheduling) return id;
+    link.delay = is_the_slow_way(id) ? least_on(id) : std::min(on_path, wait);
     link.age = 0;
+    return id;
   }
 
   std::unique_ptr<Finding> find(PieceId id, const LinkPast& link, std::vector<Witness>& workers) const {

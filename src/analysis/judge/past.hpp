@@ -180,10 +180,11 @@ struct Track {
   int borne_out = 0;  // windows that gave evidence, likewise
   int milder = 0;     // windows in a row that showed under half of the slowness that it is named for, likewise
   int with_signs = 0, without_signs = 0;  // windows whose vital signs showed its fault, and those at work since
+  Ratio worst = 0;                        // its slowness in the former
 
   const Finding& finding() const { return names.at(0).second; }
   MSGPACK_DEFINE(names, evidence, doubt, cost, last_cost, slowness, first_excess, quiet, usual_quiet, accused, age,
-                 borne_out, milder, with_signs, without_signs)
+                 borne_out, milder, with_signs, without_signs, worst)
 };
 
 // What the job has lost under a finding.

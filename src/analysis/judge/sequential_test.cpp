@@ -98,19 +98,23 @@ bool has_lost_its_signs(const Track& track) {
 // signs have gone has another fault.
 void follow_signs(const Case& now, const std::vector<const Finding*>& findings, Track& track) {
   if (track.finding().culprit.kind != Trouble::slow_worker) return;
-  const auto shows_a_sign = [](const Finding* finding) {
+  const auto shows_a_sign = [&](const Finding* finding) {
+    // Processes differ a little in any case, and more while they catch up.
+    if (finding->slowness < log_of(kGross) && kManyRuns * finding->slowness < track.worst) return false;
     return finding->by_signs || (is_in_machine(finding->cause) && finding->cause_part >= kAllowance &&
                                  finding->excess + finding->off_path >= kAllowance / 2);
   };
   const auto is_at_work = [&](PieceId piece) { return now.members.at(piece.first).busy >= kAllowance; };
-  if (std::ranges::any_of(findings, shows_a_sign)) {
+  if (const auto shown = std::ranges::find_if(findings, shows_a_sign); shown != findings.end()) {
+    track.worst = std::max(track.worst, (*shown)->slowness);
     // One window's signs may be chance, so they take two to come back.
     const bool was_long_gone = has_lost_its_signs(track) && track.usual_quiet == 0 && track.without_signs > kLeastPast;
     track.without_signs = was_long_gone ? kLeastPast : 0;
     if (is_in_machine(track.finding().cause)) track.with_signs = std::min(track.with_signs, kLasting) + 1;
   } else if (std::ranges::any_of(track.finding().pieces, is_at_work)) {
     track.without_signs = std::min(track.without_signs, kMostLessons) + 1;
-    if (track.without_signs > kLeastPast + track.usual_quiet + kRateSteps * now.span) track.with_signs = 0;
+    if (track.without_signs > kLeastPast + track.usual_quiet + kRateSteps * now.span)
+      track.worst = track.with_signs = 0;
   }
 }
 

@@ -206,10 +206,39 @@ class WorkTeller : Teller {
             "Nothing has got worse. To smooth the bursts, stagger the windows or timers that cause them."};
   }
 
+  // The workers that are still in the stage, if they are under half of those that have just been in it.
+  std::vector<std::string> last_in_stage() const {
+    const auto stage = verdict_.next.stages.find(finding_.op);
+    if (stage == verdict_.next.stages.end() || verdict_.symptom.halted.empty()) return {};
+    std::vector<std::string> names;
+    for (const auto& [id, instance] : stage->second.instances) {
+      const WorkerFacts& worker = now_.seen.workers[id];
+      if (now_.seen.running_for(worker) >= kPatience && now_.seen.ops[worker.last().op] == finding_.op)
+        names.push_back(name(static_cast<int>(id)));
+    }
+    return 2 * names.size() < stage->second.instances.size() ? names : std::vector<std::string>();
+  }
+
+  Words stragglers(std::vector<std::string> last) const {
+    constexpr std::size_t kMostNames = 4;
+    if (const std::size_t count = last.size(); count > kMostNames) {
+      last.resize(kMostNames);
+      last.back() = fmt::format("{} more", count - kMostNames + 1);
+    }
+    const std::string who = fmt::format("{}", fmt::join(last, ", "));
+    return {fmt::format("{} is the limit{}: it {}. Most of its workers have finished it, but not {}.{}", stage("The"),
+                        on_path(","), slowness(), who, in_frame()),
+            fmt::format("Check {}. The events do not show whether the fault is there, or in what {} calls or is given.",
+                        who, stage())};
+  }
+
   // More work is traced upstream, to the stage whose own work has not grown but whose output has.
   Words slow_operator() const {
+    if (std::vector<std::string> last = last_in_stage(); !last.empty()) return stragglers(std::move(last));
+    const auto known = verdict_.next.stages.find(finding_.op);
+    const bool has_others = known != verdict_.next.stages.end() && known->second.instances.size() > 1;
     const std::string alone =
-        finding_.members == 1 ? fmt::format(", which only {} runs,", name(finding_.witness.first)) : "";
+        finding_.members == 1 && !has_others ? fmt::format(", which only {} runs,", name(finding_.witness.first)) : "";
     const std::string grew =
         finding_.grew_in.empty()
             ? ""
@@ -239,7 +268,6 @@ class WorkTeller : Teller {
     if (evidence_.measure == "records" || evidence_.measure == "runs")
       return {text, fmt::format("Its input has grown. If that lasts, give {} more workers.", stage()), kNoRestart};
     if (culprit_.by_design) {
-      const auto known = verdict_.next.stages.find(finding_.op);
       if (known != verdict_.next.stages.end() && known->second.restless) {
         return {
             text + " Its workers' speeds swing so much that a slow one, or a hot key, takes several seconds to show.",
