@@ -90,7 +90,7 @@ std::string Proofreader::read(const Report& report) {
       health.value("throughput", 0.0) >= kUsualThroughput)
     return beside("the usual throughput");
   const double lost = std::max(verdict.value("standing", false) ? 0 : verdict.value("excess", 0.0),
-                               report.at("explanation").value("harm", 0.0));
+                               report.value("/explanation/harm"_json_pointer, 0.0));
   if (!health.contains("loss_of") && lost + std::min(1.0, health.value("throughput", 0.0)) > 1 + kSlack)
     return beside("a loss of time that its throughput does not show");
   if (says(verdict, {"nothing to fix", "keeps up"}) && falls_behind) return beside("a backlog that grows");
