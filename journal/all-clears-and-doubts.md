@@ -40,6 +40,24 @@ Neither trace passes its grade.
 - In the SQL job's first whole window of the fault, the quota takes 11%, and the job works through more records than in any of the seven before it. That window is `none`, and the next two are `unknown`.
 - In the seven windows of the ETL job, the throttled executor has no task yet. The path is in the driver and the other executors, so nothing holds the job up. Those reports said "evenly at its limit" of a driver that ran alone, and now name its stage.
 
+## After the second reading
+
+Another model tried other forms of each cause, and six still said something false.
+
+| form | fix | test |
+|---|---|---|
+| A doubt beside a standing limit, which most flat-out streams have | The doubt replaces that finding. | `Doubts.OneIsToldInPlaceOf*` |
+| Told latency that creeps | It is set beside its first median, unless the load has grown. Under 100 ms of growth it is only told. | `Doubts.LatencyThatGrows*` |
+| A pipeline whose only sink is silent | A doubt, as the rates took the sink to have kept its part. | `Doubts.APipelineWhoseOnlySink*` |
+| All workers throttled from the start | The all-clear says so, and advises higher quotas. | `Doubts.AJobThatIsThrottled*` |
+| Tenants under a partial or a method, and tenants that return | The first are unwrapped. A tenant that returns cannot be told from a stage, so the judge keeps each stage's cost over its turns. On real Dask with 15 tenants in turn, a fourfold slowdown had gone back to all-clears after 8 s. | `dask_names.py`, `Demand.StagesThatComeBack*` |
+| mpi4py under an interpreter of another name | The name is that of `/proc/self/exe`. | `test_a_rank_that_raises_*` |
+
+These changed no grade of a trace, no figure of 150 simulated jobs from seed 772000000, and not the drills' 37 healthy seconds of `unknown`. The returning tenants were not run again on real Dask.
+
+Two forms are left. An elastic job that loses a pipeline and tells no backlog says that it has carried on without those workers, and then learns its lower input, as in 344.
+An elastic job whose other workers have ended says `none` and "No worker is running" while it still lists one that it had lost.
+
 ## Options that were dropped
 
 - **Page for a drift.** State that fills, and data that gets harder, give the same events. A stage whose cost has grown by half is already named.

@@ -52,6 +52,17 @@ TEST(Demand, OneProgramIsNotTheMeasureOfTheNext) {
   EXPECT_THAT(answers(on_demand(submissions, 36, false), 15, 34), Not(kWell));
 }
 
+TEST(Demand, StagesThatComeBackFarDearerGetNoAllClear) {
+  std::vector<Submission> turns;
+  for (int from = 0; from < 100; from += 5) {
+    const auto task = [](int, WorkerId, Nanos now) { return Task{.cost = now > 50 * kSecond ? 400 : 100}; };
+    turns.push_back({from, from + 5, {.task = task, .usual = ms(40), .op = "tenant " + std::to_string(from / 5 % 5)}});
+  }
+  const std::vector<Json> all = on_demand(turns, 100);
+  EXPECT_THAT(answers(all, 2, 50), kWell);
+  EXPECT_THAT(answers(all, 56), Not(Contains("fine none")));
+}
+
 TEST(Demand, TheSameProgramIsStillHeldToItsPace) {
   const std::vector<Submission> submissions{{0, 14, {.usual = ms(40)}}, {15, 34, {.usual = ms(250)}}};
   EXPECT_THAT(answers(on_demand(submissions, 36), 22, 34), ElementsAre("slower slow_operator join"));

@@ -50,6 +50,51 @@ TEST(Doubts, AnAllClearGivesAMarkedRiseInItsPathsAndClaimsNoLatencyThatWasNotTol
   EXPECT_THAT(last["verdict"]["text"], HasSubstr("no measure of its latency"));
 }
 
+TEST(Doubts, OneIsToldInPlaceOfTheLimitThatTheJobHasAlwaysHad) {
+  Script script = jobs::Stream{.cost = [](WorkerId, Nanos) { return ms(80); }}.write(20);
+  ASSERT_THAT(answers(reports(script, 20), 12), ElementsAre("fine slow_operator score standing"));
+  for (Nanos now = ms(900); now < ms(20'000); now += ms(1000)) script[1].vitals[now] = {.unanswered_ns = now};
+  EXPECT_THAT(answers(reports(script, 20), 12), ElementsAre("unknown unknown"));
+}
+
+TEST(Doubts, APipelineWhoseOnlySinkIsSilentGetsNoAllClear) {
+  Script script(6);
+  for (WorkerId source = 0; source < 6; source += 2) {
+    for (Nanos now = 0; now < ms(30'000); now += ms(100)) {
+      script.run(source, now, "read", 10);
+      script.message(source, now + ms(1), source + 1, now + ms(2));
+      script.wait(source, now + ms(1));
+      script.run(source + 1, now + ms(2), "store", 10);
+      script.output(source + 1, now + ms(20), 10);
+      script.wait(source + 1, now + ms(20));
+    }
+  }
+  script[1].silent_from = ms(10'000);
+  EXPECT_THAT(answers(reports(script, 30), 11), ElementsAre("unknown unknown"));
+}
+
+TEST(Doubts, LatencyThatGrowsByDegreesIsNotTakenForTheUsual) {
+  Script script(1);
+  for (Nanos now = 0; now < ms(400'000); now += ms(100)) {
+    script.run(0, now, "enrich", 10);
+    script.output(0, now + ms(20), 10, ms(100) + std::max<Nanos>(0, now - ms(40'000)) / 2000);
+    script.wait(0, now + ms(20));
+  }
+  const std::vector<Json> all = reports(script, 400);
+  EXPECT_THAT(all[200]["verdict"]["text"], HasSubstr("usual latency has risen"));
+  EXPECT_THAT(answers(all, 320), ElementsAre("unknown unknown"));
+  EXPECT_GT(all.back()["health"]["latency"], 2.5);
+}
+
+TEST(Doubts, AJobThatIsThrottledAllOverIsToldSo) {
+  Script script = jobs::computing([](WorkerId, Nanos) { return ms(40); }).write(8);
+  for (WorkerId id = 0; id < 8; ++id) {
+    for (Nanos now = 0; now < ms(8000); now += kSliceLength)
+      script[id].vitals[now] = {.cpu_ns = ms(50), .run_queue_ns = ms(50), .throttled_ns = ms(50)};
+  }
+  EXPECT_THAT(reports(script, 8).back()["verdict"]["text"], HasSubstr("throttled by its CPU quotas for 50%"));
+}
+
 TEST(Doubts, RequestsThatHaveNeverBeenAnsweredGetNoAllClearUntilTheyAre) {
   Script script = independent_pipelines(3, 40, false);
   for (Nanos now = ms(900); now < ms(40'000); now += ms(1000))

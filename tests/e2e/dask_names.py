@@ -1,6 +1,7 @@
 """Prints the operators that each kind of task has in the last two of many rounds, as JSON."""
 
 import dataclasses
+import functools
 import json
 from importlib import import_module
 from typing import Any
@@ -35,7 +36,10 @@ def tasks(round: int) -> dict[str, list[tuple[str, Any]]]:
         "changing object": [(f"{Model(round)}-1f", Model(round))],
         "few stages": [(f"stage{i}-{round}", score) for i in range(3)],
         "many stages": [(f"step_{'y' * i}-{round}", score) for i in range(1, 21)],
-        "for each tenant": [(f"rate_{'x' * round}", score)],
+        "for each tenant": [
+            (f"{word}_{'x' * round}", code)
+            for word, code in [("rate", score), ("bound", Model(0).__call__), ("part", functools.partial(load))]
+        ],
     }
 
 

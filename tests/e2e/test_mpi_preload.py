@@ -218,7 +218,8 @@ if MPI.COMM_WORLD.rank == 1:
 sys.stdin.read()  # rank 0's is open
 """
     environment = os.environ | SETTINGS | ON_THIS_MACHINE | recording(bench.job, bench.cluster.address)
-    command = ["timeout", "-k", "5", "100", *OPEN_MPI, "-n", "3", PYTHON, "-c", script]
+    (renamed := bench.directory / "interpreter").symlink_to(PYTHON)
+    command = ["timeout", "-k", "5", "100", *OPEN_MPI, "-n", "3", str(renamed), "-c", script]
     with subprocess.Popen(command, env=environment, stdin=subprocess.PIPE):
         first = bench.cluster.wait_for_report(bench.job, lambda report: any(w.get("ended") for w in report["workers"]))
         later = bench.cluster.wait_for_report(bench.job, lambda report: report["window"] > first["window"] + 1)

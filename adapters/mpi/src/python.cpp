@@ -1,8 +1,7 @@
 #include "python.hpp"
 
-#include <cerrno>
+#include <filesystem>
 #include <memory>
-#include <string_view>
 
 // Of Python's stable ABI, but for PyGILState_Check, which Python 2 lacks. They are null in any other process.
 extern "C" {
@@ -121,7 +120,9 @@ PythonState python_state() {
   }
   if (has_raised) return PythonState::raised;
   // A program that embeds Python may go on after it has shut that down.
-  if (!std::string_view(program_invocation_short_name).starts_with("python")) return PythonState::none;
+  std::error_code unreadable;
+  if (!std::filesystem::read_symlink("/proc/self/exe", unreadable).filename().string().starts_with("python"))
+    return PythonState::none;
   return Py_IsInitialized() == 0 ? PythonState::exiting : unwinds ? PythonState::unwinding : PythonState::running;
 }
 

@@ -1,5 +1,6 @@
 #include "analysis/judge/demand.hpp"
 
+#include "analysis/judge/doubts.hpp"
 #include "analysis/judge/speeds.hpp"
 
 namespace holdup::analysis {
@@ -124,8 +125,22 @@ void keep_machines_costs(const Past& before, std::vector<Member>& members) {
   }
 }
 
+// A stage that has become far dearer keeps the cost that it had.
+std::map<std::string, std::int64_t> costs_of_turns(const Past& past) {
+  constexpr std::size_t kTurnsKept = 64;
+  std::map<std::string, std::int64_t> costs = past.work.turn_costs;
+  for (const auto& [op, stage] : past.stages) {
+    if (!stage.counts_records || stage.usual_cost == 0) continue;
+    const auto [cost, is_new] = costs.try_emplace(op, stage.usual_cost);
+    if (stage.usual_cost < times(cost->second, kGross)) cost->second = stage.usual_cost;
+    if (costs.size() > kTurnsKept) costs.erase(std::next(cost) == costs.end() ? costs.begin() : std::next(cost));
+  }
+  return costs;
+}
+
 Past begin_again(const Case& now) {
   Past next{.members = now.members, .arrears = now.arrears};
+  next.work.turn_costs = costs_of_turns(now.before);
   std::ranges::for_each(next.members, forget_pace);
   keep_machines_costs(now.before, next.members);
   return next;
@@ -206,6 +221,7 @@ void allow_for_demand(const Case& now, Verdict& verdict) {
     Past next = begin_again(now);
     keep_recent_stages(now, verdict.next, next);
     verdict = with_slow_machines(now, std::move(verdict), std::move(next));
+    if (verdict.findings.empty() && find_doubt(now, verdict)) verdict.health = Verdict::Health::unknown;
   }
   measure_by_first_runs(now, verdict.next);
 }

@@ -1,8 +1,40 @@
 #include "analysis/judge/doubts.hpp"
 
+#include "analysis/judge/speeds.hpp"
 #include "analysis/judge/tcp_trouble.hpp"
 
 namespace holdup::analysis {
+namespace {
+
+// The job's rates take such a worker to have kept its usual part.
+std::optional<Doubt> doubt_of_results(const Case& now) {
+  if (now.totals.lacking == 0) return std::nullopt;
+  std::map<WorkerId, int> silent;  // by crew: one of those that mark outputs, or kNobody if any of those is in sight
+  for (const WorkerId id : now.seen.ids()) {
+    const Member& member = now.members[id];
+    if (!member.is_live() || !member.outputs.known) continue;
+    int& marker = silent.try_emplace(member.crew, static_cast<int>(id)).first->second;
+    if (member.silent_slices < kSlicesPerWindow) marker = kNobody;
+  }
+  for (const auto& [crew, id] : silent) {
+    if (id != kNobody) return Doubt{Doubt::Kind::lost_results, now.members[id].silent_slices * kSliceLength, id};
+  }
+  return std::nullopt;
+}
+
+// Such a job learns its pace afresh for each piece of work, so a slowdown that outlasts one would become the usual.
+std::optional<Doubt> doubt_of_turn(const Case& now, const Past& next) {
+  for (const auto& [op, earlier] : next.work.turn_costs) {
+    const auto stage = next.stages.find(op);
+    if (stage == next.stages.end() || stage->second.unseen > 0) continue;
+    const Like like(stage->second);
+    if (like.cost.typical >= times(earlier, kOverdue) && 2 * of_window(like.busy) > now.totals.busy)
+      return Doubt{Doubt::Kind::dearer_turn, ratio(like.cost.typical, earlier), kNobody, op};
+  }
+  return std::nullopt;
+}
+
+}  // namespace
 
 std::vector<WorkerId> find_lost_pipelines(const Case& now) {
   if (now.totals.lacking == 0 || now.seen.spec.is_elastic()) return {};
@@ -25,6 +57,7 @@ std::optional<Doubt> find_doubt(const Case& now, const Verdict& verdict) {
   using enum Doubt::Kind;
   if (const std::vector<WorkerId> lost = find_lost_pipelines(now); !lost.empty())
     return Doubt{lost_pipeline, now.members[lost.front()].silent_slices * kSliceLength, static_cast<int>(lost.front())};
+  if (std::optional<Doubt> results = doubt_of_results(now)) return results;
   if (now.totals.unanswered >= kRateSteps * kWindowLength)
     return Doubt{unanswered, now.totals.unanswered, static_cast<int>(now.totals.longest_asker)};
   for (const Track& track : verdict.next.tracks) {
@@ -38,7 +71,11 @@ std::optional<Doubt> find_doubt(const Case& now, const Verdict& verdict) {
   if (const Ratio lost = lasting_packet_loss(verdict.next); lost > 0 && now.is_flat_out())
     return Doubt{loses_packets, lost};
   if (beyond(kOne, verdict.symptom.drift) >= kHarmAllowance) return Doubt{drifted, verdict.symptom.drift};
-  return std::nullopt;
+  // Less than that may be the phase of a flush timer.
+  const Ratio delay = verdict.symptom.latency_drift;
+  if (delay >= kOverdue && times(verdict.next.harm.latency, beyond(delay, kOne)) >= kFlushWait)
+    return Doubt{later, delay};
+  return doubt_of_turn(now, verdict.next);
 }
 
 }  // namespace holdup::analysis

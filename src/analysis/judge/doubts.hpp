@@ -11,21 +11,25 @@ namespace holdup::analysis {
 struct Doubt {
   enum class Kind {
     lost_pipeline,  // the worker is silent, and so are all that could show whether it runs
+    lost_results,   // the worker is silent, and no other puts out results for its pipeline
     unanswered,     // no request of the worker's has ever been answered, and the first has waited for `value`
     held,           // the worker's process is kept from running for the part `value` of its time
     loses_packets,  // TCP sends the part `value` of its packets again between two hosts of a job that is flat out
     drifted,        // a job that is flat out has come to do only the part `value` of what it did
+    later,          // the job's latency has come to be `value` times what it was
+    dearer_turn,    // in an on-demand job, the records of `op` cost `value` times what they did in an earlier turn
   };
 
   Kind kind = Kind::unanswered;
   std::int64_t value = 0;
   int worker = kNobody;
+  std::string op;
 };
 
 // The silent workers of a declared job's independent pipelines in which no worker is left, while others go on.
 std::vector<WorkerId> find_lost_pipelines(const Case& now);
 
-// For a verdict with no finding.
+// For a verdict with no finding, or only with the limit that the job has always had.
 std::optional<Doubt> find_doubt(const Case& now, const Verdict& verdict);
 
 }  // namespace holdup::analysis

@@ -152,6 +152,19 @@ Verdict::Health health_of(const Case& now, const Verdict& verdict) {
   return symptom.harm ? fine : symptom.unsettled ? unknown : slower;
 }
 
+// The limit that a job has always had is no answer to a doubt. A suspect that is under test soon has its own.
+void yield_to_doubt(const Case& now, Verdict& verdict) {
+  if (verdict.health != Verdict::Health::fine || verdict.findings.empty() || verdict.in_recess ||
+      !verdict.findings.front().culprit.by_design)
+    return;
+  const std::optional<Doubt> doubt = find_doubt(now, verdict);
+  if (!doubt || doubt->kind == Doubt::Kind::held) return;
+  verdict.health = Verdict::Health::unknown;
+  verdict.findings.clear();
+  verdict.second.reset();
+  verdict.cost = 0;
+}
+
 // Makes the figures that are published agree with the health, and with each other.
 void settle_figures(const Case& now, Verdict& verdict) {
   Symptom& symptom = verdict.symptom;
@@ -267,6 +280,7 @@ void assess_health(const Case& now, Verdict& verdict) {
   const Symptom& symptom = verdict.symptom;
   follow_sight(now, verdict);
   verdict.health = health_of(now, verdict);
+  yield_to_doubt(now, verdict);
   settle_figures(now, verdict);
   const bool works_off = works_off_a_backlog(now, verdict);
   verdict.catches_up = works_off && (verdict.findings.empty() || (verdict.next.incident.unexplained &&
@@ -284,6 +298,7 @@ void assess_health(const Case& now, Verdict& verdict) {
                      !verdict.next.climb.is_rising();
   verdict.keeps_up |= works_off && !has_root;
   if (symptom.throughput) verdict.symptom.throughput = times(*symptom.throughput, symptom.drift);
+  if (symptom.latency) verdict.symptom.latency = times(*symptom.latency, symptom.latency_drift);
 }
 
 }  // namespace holdup::analysis

@@ -39,9 +39,10 @@ struct Retired {
 struct Series {
   std::vector<std::int64_t> values;
   int trusted = 0;
-  std::int64_t level = 0;  // their median once there were kMemory, which rises over minutes and never falls
+  // Their median once there were kMemory; and the same, but rising over minutes. Neither falls.
+  std::int64_t first = 0, level = 0;
 
-  MSGPACK_DEFINE(values, trusted, level)
+  MSGPACK_DEFINE(values, trusted, level, first)
 };
 
 struct JobPast {

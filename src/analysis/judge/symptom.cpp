@@ -229,6 +229,7 @@ void learn_symptom(const Case& now, const Symptom& symptom, bool harmed, Past& n
     series.values.erase(series.values.begin(), series.values.end() - kMemory);
     series.trusted = kMemory;
     const std::int64_t usual = median(series.values);
+    if (series.first == 0) series.first = usual;
     series.level += std::max<std::int64_t>(0, usual - series.level) / (series.level == 0 ? 1 : kSupplyMemory);
   }
 }

@@ -23,6 +23,7 @@ struct Symptom {
   Ratio below_worst = 0;          // how many times slower it is than at its worst lately
   Ratio slowdown = 0;             // the part of `sure_harm` that is in throughput
   Ratio drift = kOne;             // of a job that is flat out: the usual throughput, times what it once was
+  Ratio latency_drift = kOne;     // the usual told latency likewise, if that has grown markedly at no higher a load
   bool unsettled = false;         // it is new to its phase, so its speed says nothing
   bool in_doubt = false;          // and that speed has halved, with the same operators
   bool runs_are_phases = false;   // so a long run may be the whole of one

@@ -82,11 +82,16 @@ std::string describe_measures(const Case& now, const Verdict& verdict) {
 }
 
 // Empty, unless a figure in the report is markedly worse than usual.
-std::string describe_small_losses(const Symptom& symptom) {
+std::string describe_small_losses(const Case& now, const Symptom& symptom) {
   std::string text;
-  if (symptom.drift < kOne)
+  if (symptom.drift < kOne) {
     text += fmt::format(" Its usual throughput has slipped to {} of what it was.", in_percent(symptom.drift));
-  if (symptom.latency >= kGross) {
+  } else if (is_saturated(now) && beyond(kOne, symptom.throughput.value_or(kOne)) >= kAboutFifth) {
+    text += fmt::format(" Its throughput is {} of its usual, which may be chance.", in_percent(*symptom.throughput));
+  }
+  if (symptom.latency_drift > kOne) {
+    text += fmt::format(" Its usual latency has risen to {} what it was.", factor(symptom.latency_drift, kOne));
+  } else if (symptom.latency >= kGross) {
     text += fmt::format(" Its {} is {} its usual, which more load, a flush timer or chance may account for.",
                         symptom.told_latency ? "latency" : "paths' length", factor(*symptom.latency, kOne));
   }
@@ -95,12 +100,29 @@ std::string describe_small_losses(const Symptom& symptom) {
 
 Words describe_doubt(const Case& now, const Doubt& doubt) {
   const char* const kWait = "Wait for the next report before you act.";
+  const char* const kFaultOrWork =
+      "Nothing stands out, so the events cannot tell a fault from work that has grown dearer.";
+  const char* const kCompare =
+      "Run `holdup compare` against an earlier time. If the change is expected, run `holdup accept`.";
   switch (doubt.kind) {
     case Doubt::Kind::lost_pipeline:
       return {fmt::format("Nothing has been heard for {} from {}, or from the rest of its pipeline. No other worker "
                           "depends on those, so the events cannot tell whether they still run.",
                           duration(doubt.value), located(now, doubt.worker)),
               "Check that they are running and can reach holdup."};
+    case Doubt::Kind::lost_results:
+      return {fmt::format("Nothing has been heard for {} from {}, which puts out the results of its pipeline. So the "
+                          "events cannot tell whether those still come.",
+                          duration(doubt.value), located(now, doubt.worker)),
+              "Check that it is running and can reach holdup."};
+    case Doubt::Kind::later:
+      return {fmt::format("The job's latency has risen by degrees to {} what it was, with no more input. {}",
+                          factor(doubt.value, kOne), kFaultOrWork),
+              kCompare};
+    case Doubt::Kind::dearer_turn:
+      return {fmt::format("A record takes {} as long in {} as when the job ran that before. {}",
+                          factor(doubt.value, kOne), stage_phrase(doubt.op), kFaultOrWork),
+              kCompare};
     case Doubt::Kind::unanswered:
       return {fmt::format("The asynchronous requests of {} have had no answer for {}. None has had one yet, so the "
                           "events cannot tell whether their outside system hangs or always takes so long.",
@@ -119,14 +141,20 @@ Words describe_doubt(const Case& now, const Doubt& doubt) {
     case Doubt::Kind::drifted:
       break;
   }
-  return {fmt::format("The job is flat out, and its throughput has fallen by degrees to {} of what it was. Nothing "
-                      "stands out, so the events cannot tell a fault from work that has grown dearer.",
-                      in_percent(doubt.value)),
-          "Run `holdup compare` against an earlier time. If the fall is expected, run `holdup accept`."};
+  return {fmt::format("The job is flat out, and its throughput has fallen by degrees to {} of what it was. {}",
+                      in_percent(doubt.value), kFaultOrWork),
+          kCompare};
 }
 
 // For a job that is at work, with all of its events and no sign of harm.
 Words describe_all_clear(const Case& now, const Verdict& verdict) {
+  if (const Ratio throttled = ratio(of_window(now.totals.throttled), now.totals.busy);
+      throttled >= kAllowance && is_saturated(now)) {
+    return {
+        fmt::format("No one worker stands out, but the job is throttled by its CPU quotas for {} of its time at work.",
+                    in_percent(throttled)),
+        "A restart will not help. To go faster it needs higher quotas."};
+  }
   if (is_saturated(now)) {
     return {fmt::format("No one thing holds the job up: {}.", describe_limit(now)),
             "A restart will not help. To go faster it needs more workers or cheaper operators."};
@@ -276,7 +304,7 @@ Words describe_calm(const Case& now, const Verdict& verdict) {
   if (is_at_rest(now))
     return {"The job has done all that it was given, and waits for more.", "There is nothing to fix."};
   Words words = describe_all_clear(now, verdict);
-  words.text += describe_small_losses(verdict.symptom) + " " + describe_measures(now, verdict);
+  words.text += describe_small_losses(now, verdict.symptom) + " " + describe_measures(now, verdict);
   return words;
 }
 

@@ -19,7 +19,7 @@ import re
 import threading
 import zlib
 from collections.abc import Iterable, Iterator
-from types import FunctionType, GetSetDescriptorType, MethodType
+from types import BuiltinFunctionType, FunctionType, GetSetDescriptorType, MethodType
 from typing import Any
 
 _PLAIN = re.compile(r"[^\W\d][\w-]*")
@@ -87,7 +87,10 @@ class Names:
             if self._is_large((shape, *sorted(set(code))), prefix):
                 return f"{shape} ({code[0]})"
             # A library's function, such as the one that runs a fused task, may do any work.
-            return self._words.setdefault(tuple(sorted(set(code))), _Words(code[0])) if is_the_jobs else prefix
+            function = _unwrapped(getattr(run_spec, "func", None))
+            if not _is_the_jobs_function(function) and type(function) is not BuiltinFunctionType:
+                return prefix
+            return self._words.setdefault(tuple(sorted(set(code))), _Words(code[0]))
         if self._is_large(("", *sorted(set(code))), prefix):
             return f"{code[0]} #*"
         # Stages that Dask tells apart must not be compared. One byte does that, and cannot give the text away.
@@ -105,6 +108,12 @@ class Names:
 def _is_the_jobs_function(function: object) -> bool:
     """Its arguments then have no part in the key."""
     return type(function) is FunctionType and str(function.__module__).partition(".")[0] not in _LIBRARIES
+
+
+def _unwrapped(function: Any) -> object:
+    while type(function) in (functools.partial, MethodType):
+        function = function.func if type(function) is functools.partial else function.__func__
+    return function
 
 
 def _parts_of(run_spec: object) -> Iterator[object]:

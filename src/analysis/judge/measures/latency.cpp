@@ -46,6 +46,17 @@ Ratio queueing_by_load(const Case& now, Ratio load) {
   return times(factor, factor);
 }
 
+// The usual follows a slow rise, so even its better steps are set beside the job's first.
+Ratio drift_of_latency(const JobPast& past) {
+  const auto growth = [&](const char* name, Ratio rank) {
+    const auto series = past.series.find(name);
+    return series == past.series.end() ? 0 : ratio(quantile(series->second.values, rank), series->second.first);
+  };
+  const Ratio load = std::max({growth("records", kAlike), growth("results", kAlike), growth("outputs", kAlike)});
+  const Ratio drift = growth("told latency", percent(10));
+  return drift >= kGross && load < kNotable ? drift : kOne;
+}
+
 }  // namespace
 
 Delay measure_latency(const Case& now, const Pace& pace, JobPast& past, Symptom& symptom) {
@@ -53,6 +64,7 @@ Delay measure_latency(const Case& now, const Pace& pace, JobPast& past, Symptom&
   const std::optional<Shift> change = latency_against_past(now, pace.outputs_suffice, symptom);
   if (!change) return {};
   symptom.latency = change->factor;
+  if (symptom.told_latency) symptom.latency_drift = drift_of_latency(now.before.job);
   const Ratio later = symptom.keeps_up ? ratio(change->unusual, load) : change->unusual;
   symptom.strain = beyond(change->unusual, kOne);
   symptom.shortfall = std::max(symptom.shortfall, beyond(change->factor, kOne));

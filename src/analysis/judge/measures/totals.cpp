@@ -74,6 +74,7 @@ void add_time(const Member& member, const WorkerFacts& worker, JobTotals& totals
   totals.sources += member.source ? 1 : 0;
   totals.sources_idle += member.source ? worker.total(&WorkerSummary::idle) : 0;
   totals.busy += member.busy;
+  totals.throttled += times(std::min(worker.vitals.throttled_ns.value_or(0), kWindowLength), member.busy);
   totals.usual_busy += member.usual_busy;
   totals.busiest = std::max(totals.busiest, member.busy);
   totals.usually_busiest = std::max(totals.usually_busiest, member.usual_busy);

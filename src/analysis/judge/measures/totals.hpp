@@ -55,6 +55,7 @@ struct JobTotals {
   int overrun = 0;                         // workers that have no time to spare, and usually have
   int sources = 0;                         // workers that wait for outside input or a timer
   Nanos sources_idle = 0;
+  Nanos throttled = 0;   // of their time at work
   Nanos unanswered = 0;  // the longest wait for the first answer to any asynchronous request
   WorkerId longest_asker = 0;
   bool in_lock_step = false;
