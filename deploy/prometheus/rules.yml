@@ -119,7 +119,7 @@ groups:
           severity: critical
         annotations:
           summary: "The last report of {{ $labels.job_name }} is {{ $value | humanizeDuration }} old"
-          description: "No culprit can be found meanwhile. holdup status says what the next report waits for."
+          description: "Only early answers can name a culprit meanwhile. holdup status says what the next report waits for."
 
       - alert: HoldupOverloaded
         expr: sum by (job) (increase(holdup_slices_shed_total[10m])) > 0

@@ -159,7 +159,7 @@ tests:
           - exp_labels: {severity: critical, job_name: fraud}
             exp_annotations:
               summary: The last report of fraud is 1m 30s old
-              description: No culprit can be found meanwhile. holdup status says what the next report waits for.
+              description: Only early answers can name a culprit meanwhile. holdup status says what the next report waits for.
 
   - name: shedding warns for ten minutes
     interval: 1m

@@ -55,7 +55,7 @@ Each has a paragraph of its own, so that changes to two of them merge. When you 
 
 **1305.** Two unrelated programs with the same default name displace each other, and a straggler goes unnamed. [Fixed](../default-names.md), with `DefaultNames.*` and `test_default_names.py`.
 
-**1306.** On the page, a killed job "has just begun", its old green verdict returns as live, and a relaunched job reads as crashed. The first two are fixed: the windows after a silent job is closed were taken for a new launch's, and the page allowed an old report four windows of lag after a delay. The third is open: the early answer of a relaunch comes only after 7.8 s, as the silent windows before it each wait out the grace.
+**1306.** On the page, a killed job "has just begun", its old green verdict returns as live, and a relaunched job reads as crashed. The first two are fixed: the windows after a silent job is closed were taken for a new launch's, and the page allowed an old report four windows of lag after a delay. The third is [fixed](../the-present-first.md) too, with `EarlyRelaunch.*`: the early answer of a relaunch waited while the silent windows before it waited out the grace.
 
 **1310.** A healthy Flink job with asynchronous I/O is called a slow network whenever it is flat out. [Fixed](../where-the-harm-is.md). `user-pay-warm-up-*` no longer blames the network, but still fails on unconfirmed leads.
 

@@ -20,8 +20,9 @@ from runner import IDLE, Runner, regex
 NEEDS_A_RELEASE = re.compile(r"test_upgrade\.py|test_version\.py|_last_release")
 LIVE_CORES = 8
 # The kinds of run that scripts/test plays from fixed seeds.
-SEED_KINDS = ["", *"--upkeep --lives --elastic --placed --overload --placed-upkeep --chores --stalled".split()]
+SEED_KINDS = ["", *"--upkeep --lives --elastic --placed --overload --placed-upkeep --chores --stalled --outage".split()]
 SEED_KINDS += [f"--fleet {kind}" for kind in ("", "--placed", "--upkeep", "--chores", "--elastic", "--overload")]
+SEED_KINDS.append("--fleet --outage")
 SEEDS_AT_ONCE = 10
 
 

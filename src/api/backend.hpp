@@ -4,6 +4,7 @@
 
 #include "analysis/engine.hpp"
 #include "api/holes.hpp"
+#include "api/present.hpp"
 #include "peer/retrieval_types.hpp"
 #include "peer/status.hpp"
 #include "store/report_store.hpp"
@@ -44,6 +45,7 @@ class Backend {
   virtual ObjectiveTexts update_objectives(const std::string& job, const std::optional<std::string>& ordered) = 0;
 
   Holes holes;
+  std::shared_ptr<Present> present = std::make_shared<Present>();
 };
 
 }  // namespace holdup::api

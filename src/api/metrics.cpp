@@ -228,6 +228,29 @@ void add_incidents(Exposition& out, const std::string& job, const IncidentLog& h
   }
 }
 
+void add_latest(Exposition& out, const Call& call, const std::string& job, const IncidentLog& history,
+                std::size_t full) {
+  add_answer(out, job, history.latest());
+  add_health(out, job, history.latest().health);
+  add_incidents(out, job, history, peer_url(call.status.self, call.services.credentials.has_value()));
+  add_measures(out, job, history.latest());
+  if (!call.status.keeping->is_fleet() || history.latest().has_fault()) add_operators(out, job, history.latest(), full);
+}
+
+// Returns the jobs that it has told of, in place of their old reports. The other peers go on telling of those.
+std::set<std::string> add_present(Exposition& out, const Call& call) {
+  std::set<std::string> told;
+  call.services.backend.present->read(call.status.time, [&](const std::string& job, const IncidentLog& answers) {
+    const peer::JobState* state = call.status.job(job);
+    if (state == nullptr || is_fresh(state->reported_through(), call.status.time)) return;
+    const std::size_t full = out.size() + kMostSeriesOfAJob - 1;
+    add_harm(out, job, answers, call.status.time, true);
+    add_latest(out, call, job, answers, full);
+    told.insert(job);
+  });
+  return told;
+}
+
 void add_job(Exposition& out, const Call& call, const store::ReportStore::Range& range,
              std::chrono::steady_clock::time_point patient_until) {
   const peer::Status& status = call.status;
@@ -248,12 +271,7 @@ void add_job(Exposition& out, const Call& call, const store::ReportStore::Range&
     }
     // An old answer is left out, so that it cannot pass for a current one.
     if (!is_fresh(range.last, status.time)) return;
-    add_answer(out, range.job, history.latest());
-    add_health(out, range.job, history.latest().health);
-    add_incidents(out, range.job, history, peer_url(status.self, call.services.credentials.has_value()));
-    add_measures(out, range.job, history.latest());
-    if (!status.keeping->is_fleet() || history.latest().has_fault())
-      add_operators(out, range.job, history.latest(), full);
+    add_latest(out, call, range.job, history, full);
   });
 }
 
@@ -278,10 +296,11 @@ Response get_metrics(const Call& call) {
     out.gauge("report_age_seconds", "Time since the window of a running job's latest report closed.",
               seconds(set_back_by(job, status) > 0 ? -age : age), {{"job_name", job.job}});
   }
+  const std::set<std::string> told = add_present(out, call);
   const auto patient_until = std::chrono::steady_clock::now() + kWholeScrapePatience;
   for (const store::ReportStore::Range& range : call.services.backend.reports().jobs()) {
     // A job that is refused is running, however its last launch ended.
-    if (status.admission->refused.contains(range.job)) continue;
+    if (status.admission->refused.contains(range.job) || told.contains(range.job)) continue;
     if (status.current && status.serves(range.job)) add_job(out, call, range, patient_until);
   }
   return {.type = "text/plain; version=0.0.4; charset=utf-8", .body = out.text()};

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "assembler/backlog.hpp"
 #include "assembler/publisher.hpp"
 #include "cluster/inability.hpp"
 
@@ -45,6 +46,8 @@ void Assembler::note_change() {
     if (work == work_.end() || job == nullptr) continue;
     const Step step = std::exchange(work->second.head, job->head) == job->head ? Step::seal : Step::publish;
     if (work->second.is_idle()) turns_.note_progress(step, work->second.stream);
+    if (work_of(context_, job) != Turnstile::Work::harmed_backlog) continue;
+    for (Turnstile* each : {&gate_.turnstile(), &sealing_}) each->note_harmed_progress();
   }
 }
 

@@ -15,7 +15,7 @@ class Gate {
   explicit Gate(wire::Loop& loop, const MemoryBudget& budget = {})
       : turnstile_(loop, kPlaces), memory_(loop, budget.windows) {}
 
-  wire::Task<Pass> enter() { return turnstile_.enter(); }
+  wire::Task<Pass> enter(Turnstile::Work work) { return turnstile_.enter(work); }
   Turnstile& turnstile() { return turnstile_; }
   wire::MemoryPool& memory() { return memory_; }
   // The size of a window's first answers depends on its job's names, which only earlier answers tell.

@@ -6,6 +6,7 @@
 
 #include "analysis/cost.hpp"
 #include "analysis/records.hpp"
+#include "assembler/backlog.hpp"
 #include "assembler/fence.hpp"
 #include "assembler/grouping.hpp"
 #include "assembler/local_slices.hpp"
@@ -122,14 +123,14 @@ void Publisher::only_count(Unanalysed why) {
 }
 
 wire::Task<> Publisher::work(Gate& gate, const wire::MemoryPool::Lease& lease) {
-  Gate::Pass pass = co_await gate.enter();
+  Gate::Pass pass = co_await gate.enter(work_of(context_, pending()));
   Outcome outcome = co_await analyse(gate, lease.bytes());
   while (outcome == Outcome::unanswered && pending() && !should_shed()) {
     co_await salvage();
     pass.set(true);
     co_await wire::sleep(context_.loop, kRetryPause);
     if (gate.memory().has_waiters()) break;
-    pass = co_await gate.enter();
+    pass = co_await gate.enter(work_of(context_, pending()));
     outcome = co_await analyse(gate, lease.bytes());
   }
   pass.set(true);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "assembler/backlog.hpp"
 #include "assembler/bare_attendance.hpp"
 #include "assembler/manifest_maker.hpp"
 #include "assembler/turns.hpp"
@@ -98,7 +99,7 @@ wire::Task<> Sealer::step(Turnstile& turnstile) {
                            kLongestPause);
   for (; is_current(record); pause = std::min(pause + pause / 8, kLongestPause)) {
     steps.begin("polling");
-    const Turnstile::Pass pass = co_await turnstile.enter();
+    const Turnstile::Pass pass = co_await turnstile.enter(work_of(context_, job()));
     if (is_current(record) && context_.mirror.takes_reports()) co_await attempt(record, steps);
     pass.set(true);
     steps.waited_for(context_.mirror.takes_reports() ? describe(awaited_) : "the ledger");

@@ -136,6 +136,7 @@ bool run_boot(const Options& options, const MemoryBudget& memory) {
   };
   const store::DiskProbe probe(*directory);
   CpuMeter meter;
+  const auto present = std::make_shared<api::Present>();
   peer::Node node({.address = options.address,
                    .memory = memory,
                    .crash_file = options.directory / "crashes-v1",
@@ -148,9 +149,11 @@ bool run_boot(const Options& options, const MemoryBudget& memory) {
                    .tolerate = options.tolerate,
                    .split = options.split,
                    .early_answers = options.early_answers,
+                   .on_present = std::bind_front(&api::Present::add, present),
                    .measure_cpu = [&] { return meter.read(runtime.loop().now(), ledger->status().pid); }},
                   runtime.loop(), runtime.network(), router, *ledger, segments, reports);
   PeerBackend backend(runtime, node, *ledger, reports);
+  backend.present = present;
 
   const Running running(runtime);
   const api::Server server(

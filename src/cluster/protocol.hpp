@@ -89,6 +89,7 @@ struct Health {
   CpuUse cpu;                                // lately
   double events = 0;                         // that it took from sources in the last second
   bool refuses_jobs = false;                 // it has a list of jobs that the cluster has no room for
+  std::set<StreamId> harmed;                 // of the jobs with a backlog whose present it has seen, those that look so
 
   // If not, its copies do not count. It still lists them, from memory.
   bool disk_works() const { return accepting && !cannot_mend && !hung_disk && !fails_probe; }
@@ -96,7 +97,7 @@ struct Health {
                  most_stalled, decoding_wait, why_not_ready, disk_full, regained, shed_spares, compared, pin_trouble,
                  no_room_for, room_bytes, live_bytes, short_of_room, strains, votes, cut_off, refiled, hung_disk,
                  turn_length, reconciled, cannot_mend, fails_probe, unread_logs, lacks_reports_of, awaits_pins, cpu,
-                 events, refuses_jobs)
+                 events, refuses_jobs, harmed)
 };
 
 // One window's analysis.
@@ -154,7 +155,8 @@ struct ListSegments : PeerRequest<66> {
   bool fence = false;
   ledger::Revision revision = 0;  // one at which the stream existed
   WindowId statements_from = 0;   // without `fence`: also give the envelopes of the windows from this one to that
-  MSGPACK_DEFINE(stream, window, fence, revision, statements_from)
+  WindowId watermarks_from = 0;   // but no watermark of a window before this one
+  MSGPACK_DEFINE(stream, window, fence, revision, statements_from, watermarks_from)
   bool is_sound() const { return is_window(window); }
 
   using Item = ListedSegment;

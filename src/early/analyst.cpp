@@ -1,5 +1,6 @@
 #include "early/analyst.hpp"
 
+#include <simdjson.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -20,6 +21,15 @@ auto compute(cluster::Context& context, const cluster::Manifest& manifest, Step 
   return wire::offload(context.loop, wire::Lane::analysis, std::move(guarded), manifest.stream);
 }
 
+// It only decides whose work goes first, so a lead is enough.
+bool looks_harmed(const std::string& report) {
+  simdjson::dom::parser parser;
+  const simdjson::dom::element root = parser.parse(report);
+  const std::string_view kind = root["verdict"]["kind"], state = root["health"]["state"];
+  const bool has_fault = kind != "none" && kind != "unknown" && !root["verdict"]["standing"].is_bool();
+  return has_fault || state == "slower" || state == "stopped";
+}
+
 std::vector<cluster::Ask> requests_of(const analysis::Inquiry& inquiry, const Manifests& manifests) {
   std::vector<cluster::Ask> requests;
   for (const analysis::Question& question : inquiry.questions()) {
@@ -32,7 +42,7 @@ std::vector<cluster::Ask> requests_of(const analysis::Inquiry& inquiry, const Ma
 }
 
 wire::Task<std::optional<Result>> inquire(cluster::Context& context, wire::MemoryPool& memory, std::size_t bytes,
-                                          Manifests manifests, std::function<std::string()> previous) {
+                                          Manifests manifests, Setting setting) {
   const cluster::Ref<cluster::Manifest> manifest = manifests.rbegin()->second;
   const wire::MemoryPool::Lease lease = co_await memory.take(bytes);
   const auto allowance = std::make_shared<analysis::Allowance>(lease.bytes());
@@ -51,9 +61,11 @@ wire::Task<std::optional<Result>> inquire(cluster::Context& context, wire::Memor
     };
     co_await compute(context, *manifest, std::move(accept));
   }
-  auto write = [inquiry, manifest, previous = std::move(previous)] {
-    Result result{inquiry->report(previous())};
-    result.answer = analysis::early_answer(result.report, manifest->spec);
+  auto write = [inquiry, manifest, setting = std::move(setting)] {
+    Result result{inquiry->report(setting.previous())};
+    result.looks_harmed = looks_harmed(result.report);
+    result.answer = analysis::early_answer(result.report, manifest->spec, setting.stands_alone);
+    if (setting.on_answer && !result.answer.empty()) setting.on_answer(result.answer);
     return result;
   };
   co_return co_await compute(context, *manifest, std::move(write));
@@ -62,14 +74,14 @@ wire::Task<std::optional<Result>> inquire(cluster::Context& context, wire::Memor
 }  // namespace
 
 wire::Task<std::optional<Result>> analyse(cluster::Context& context, assembler::Gate& gate, Manifests manifests,
-                                          std::function<std::string()> previous) {
+                                          Setting setting) {
   const cluster::Ref<cluster::Manifest> manifest = manifests.rbegin()->second;
   const std::size_t bytes = analysis::window_peak_bytes(manifest->workers(), gate.expected_answer_bytes(*manifest));
   if (!gate.memory().has_room_for(2 * bytes)) co_return std::nullopt;
   ++context.counters.windows_analysed_early;
   std::string failure;
   try {
-    co_return co_await inquire(context, gate.memory(), bytes, std::move(manifests), std::move(previous));
+    co_return co_await inquire(context, gate.memory(), bytes, std::move(manifests), std::move(setting));
   } catch (const cluster::Unable&) {
     failure = "it cannot be analysed";
   } catch (const std::exception& error) {

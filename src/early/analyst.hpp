@@ -13,11 +13,19 @@ using Manifests = std::map<WindowId, cluster::Ref<cluster::Manifest>>;
 struct Result {
   std::string report;  // as the engine wrote it, for the next window to be chained on
   std::string answer;  // as readers get it; empty if it may not be shown
+  bool looks_harmed = false;
 };
 
-// The window is the last of `manifests`, and the others are those that it may look back to. `previous` gives the report
-// before it, on any thread. Nothing if it cannot be done just now.
+// Its functions are called on any thread.
+struct Setting {
+  std::function<std::string()> previous;                     // gives the report before the window
+  bool stands_alone = false;                                 // as in analysis::early_answer
+  std::function<void(const std::string& answer)> on_answer;  // may be null
+};
+
+// The window is the last of `manifests`, and the others are those that it may look back to. Nothing if it cannot be
+// done just now.
 wire::Task<std::optional<Result>> analyse(cluster::Context& context, assembler::Gate& gate, Manifests manifests,
-                                          std::function<std::string()> previous);
+                                          Setting setting);
 
 }  // namespace holdup::early

@@ -33,12 +33,24 @@ void Drafter::note_statements(const Listings& listings) {
   }
 }
 
-Draft Drafter::draft(const std::string& name, const cluster::Job& job, WindowId window, const Listings& listings,
-                     const cluster::Manifest* before) {
+std::vector<wire::Statement> Drafter::pass_over(WindowId next, WindowId first) {
+  sightings_.erase(sightings_.begin(), sightings_.lower_bound(next));
+  std::vector<wire::Statement> notices;
+  for (auto each = sightings_.begin(); each != sightings_.end() && each->first < first;) {
+    std::vector<wire::Statement>& statements = each->second.window.statements;
+    std::erase_if(statements, [](const auto& one) { return one.kind == wire::Statement::Kind::watermark; });
+    notices.insert(notices.end(), statements.begin(), statements.end());
+    each = sightings_.erase(each);
+  }
+  return notices;
+}
+
+Draft Drafter::draft(const std::string& name, const cluster::Job& job, WindowId first, WindowId window,
+                     const Listings& listings, const cluster::Manifest* before) {
   const cluster::JobRecord& record = *job.record;
-  HOLDUP_ASSERT(record.next <= window);
+  HOLDUP_ASSERT(record.next <= first && first <= window);
   note_statements(listings);
-  sightings_.erase(sightings_.begin(), sightings_.lower_bound(record.next));
+  const std::vector<wire::Statement> notices = pass_over(record.next, first);
   assembler::WindowStock slices;
   for (int i = 0; i < kSlicesPerWindow; ++i) slices[i] = assembler::Stock(first_slice(window) + i, listings);
   sightings_[window].window.segments = assembler::delivered_in(slices);
@@ -46,11 +58,14 @@ Draft Drafter::draft(const std::string& name, const cluster::Job& job, WindowId 
   assembler::Attendance attendance{.table = *job.table};
   std::vector<WorkerId> listed;  // by the last manifest, and absent ever since
   if (!job.manifests.empty()) listed = job.manifests.rbegin()->second->spec.silent;
-  for (WindowId each = record.next; each <= window; ++each) {
+  for (WindowId each = first; each <= window; ++each) {
     assembler::FencedWindow& seen = sightings_[each].window;
     seen.window = each;
-    seen.previous = each == record.next ? record.decided : each - 1;
-    attendance = assembler::take_attendance(attendance.table, seen);
+    seen.previous = each == first ? record.decided : each - 1;
+    std::optional<assembler::FencedWindow> with_notices;
+    if (each == first && !notices.empty())
+      std::ranges::copy(notices, std::back_inserter(with_notices.emplace(seen).statements));
+    attendance = assembler::take_attendance(attendance.table, with_notices ? *with_notices : seen);
     std::erase_if(listed, [&](WorkerId worker) {
       return attendance.begins_generation || !std::ranges::binary_search(attendance.spec.silent, worker);
     });

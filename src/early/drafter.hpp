@@ -4,7 +4,10 @@
 // since then. It begins from the ledger's table every time. A table that was carried from draft to draft would let a
 // source that is always late expire, and the drafts would then seem to lack nobody.
 //
-// Invariant: it remembers only windows that are undecided, as of the last call.
+// Behind a backlog it takes the attendance of only the last few windows. The hellos, goodbyes and stops of the others
+// count as filed under the first of those, as they would be if they had come late.
+//
+// Invariant: it remembers only windows whose attendance the last call took, and later ones.
 #pragma once
 
 #include "assembler/manifest_maker.hpp"
@@ -21,10 +24,10 @@ struct Draft {
 
 class Drafter {
  public:
-  // The window is undecided. `listings` have the statements of all such windows up to it. Throws Error if one of those
-  // was damaged on its way.
-  Draft draft(const std::string& name, const cluster::Job& job, WindowId window, const Listings& listings,
-              const cluster::Manifest* before);
+  // It takes the attendance from `first` to `window`, which are undecided. `listings` have the statements of all
+  // undecided windows up to the latter, but need no earlier watermarks. Throws Error if one was damaged on its way.
+  Draft draft(const std::string& name, const cluster::Job& job, WindowId first, WindowId window,
+              const Listings& listings, const cluster::Manifest* before);
 
  private:
   // A window's segments are as of its own last draft, and its statements are all that have been seen since.
@@ -34,6 +37,8 @@ class Drafter {
   };
 
   void note_statements(const Listings& listings);
+  // Forgets the windows before `first`. Returns what was stated from `next` on in them, but for watermarks.
+  std::vector<wire::Statement> pass_over(WindowId next, WindowId first);
 
   std::map<WindowId, Sighting> sightings_;
 };

@@ -2,22 +2,35 @@
 
 #include <algorithm>
 
+#include "assembler/backlog.hpp"
 #include "early/ask_around.hpp"
 
 namespace holdup::early {
 namespace {
 
 // More at once would fill the loop with their questions, ahead of those of the reports.
-constexpr int kChainsAtOnce = 16;
+constexpr int kChainsAtOnce = 16, kLooksAtOnce = 4;
 // A reader asks so many peers.
 constexpr std::size_t kLineLength = 3;
 constexpr Nanos kWatchedFor = 30 * kSecond;
+// A look analyses the lead-in, so these cost a seventh of the usual analysis.
+constexpr Nanos kLookEvery = 20 * kSecond;
+constexpr Nanos kHarmedFor = 30 * kSecond;
+// Every ping carries them. Among more, going first would gain a job little.
+constexpr std::size_t kMostToldOfHarm = 64;
 constexpr Nanos kFirstReadersWait = 500 * kMillisecond, kAwaitChainEvery = 10 * kMillisecond;
 
 }  // namespace
 
-Keeper::Keeper(cluster::Context& context, assembler::Gate& gate, cluster::Bodies& bodies, bool enabled)
-    : context_(context), gate_(gate), bodies_(bodies), enabled_(enabled) {
+Keeper::Keeper(cluster::Context& context, assembler::Gate& gate, cluster::Bodies& bodies, bool enabled,
+               OnPresent on_present)
+    : context_(context),
+      gate_(gate),
+      bodies_(bodies),
+      enabled_(enabled),
+      on_present_(std::move(on_present)),
+      followed_{kChainsAtOnce},
+      looks_{kLooksAtOnce} {
   context.router.on<Glimpse>([this](Glimpse request) { return glimpse(std::move(request)); });
   context.router.on<ListHeard>([this](ListHeard request) { return list_heard(std::move(request)); });
   scope_.spawn(schedule());
@@ -62,27 +75,47 @@ bool Keeper::is_grouped(StreamId stream) const {
 
 Keeper::Kept& Keeper::keep(const std::string& job) {
   const auto found = kept_.find(job);
-  return (found != kept_.end() ? found : kept_.emplace(job, Kept{Chain(context_, gate_, bodies_, job)}).first)->second;
+  return (found != kept_.end() ? found
+                               : kept_.emplace(job, Kept{Chain(context_, gate_, bodies_, job, on_present_)}).first)
+      ->second;
+}
+
+bool Keeper::is_followed(const Kept& kept) const {
+  return !kept.chain.leads() || context_.loop.now() < std::max(kept.watched_until, kept.harmed_until);
+}
+
+bool Keeper::is_due(Kept& kept) {
+  return (is_followed(kept) || context_.loop.now() >= kept.next_look_at) && kept.chain.is_due();
 }
 
 void Keeper::advance_if_due(Kept& kept) {
-  if (kept.busy || !kept.chain.is_due()) return;
+  if (kept.busy) {
+    if (!is_followed(kept) || std::erase(looks_.waiting, &kept) == 0) return;
+  } else if (!is_due(kept)) {
+    return;
+  }
   kept.busy = true;
-  queue_.push_back(&kept);
-  if (workers_ < kChainsAtOnce) scope_.spawn(work());
+  Queue& queue = is_followed(kept) ? followed_ : looks_;
+  // A look that has begun is finished first, or each would find that the present had moved on.
+  &queue == &looks_&& kept.chain.has_begun() ? queue.waiting.push_front(&kept) : queue.waiting.push_back(&kept);
+  if (queue.workers < queue.most_workers) scope_.spawn(work(queue));
 }
 
 void Keeper::advance_due_chains() {
   const WindowId open = context_.open_window();
-  const auto is_watched = [this](const std::string& job) {
+  const auto has = [this](const std::string& job, auto test) {
     const auto found = kept_.find(job);
-    return found != kept_.end() && context_.loop.now() < found->second.watched_until;
+    return found != kept_.end() && test(found->second);
   };
+  const auto is_watched = [this](const Kept& kept) { return context_.loop.now() < kept.watched_until; };
   std::set<const Kept*> wanted;
   for (const auto& [name, job] : context_.ledger().jobs) {
     const cluster::JobRecord& record = *job.record;
-    if (record.is_closed() || record.next >= open) continue;
-    if ((is_grouped(record.stream) && !is_watched(name)) || !keeps(record.stream)) continue;
+    if (record.is_closed()) continue;
+    const bool leads =
+        assembler::has_backlog(job, open) || has(name, [](const Kept& kept) { return kept.chain.leads(); });
+    if (!leads && (record.next >= open || (is_grouped(record.stream) && !has(name, is_watched)))) continue;
+    if (!keeps(record.stream)) continue;
     Kept& kept = keep(name);
     wanted.insert(&kept);
     kept.chain.note_reports();
@@ -90,28 +123,45 @@ void Keeper::advance_due_chains() {
   }
   std::erase_if(kept_, [&](const auto& entry) {
     const Kept& kept = entry.second;
-    return !wanted.contains(&kept) && !kept.busy && !is_watched(entry.first) && kept.chain.is_spent();
+    return !wanted.contains(&kept) && !kept.busy && !is_watched(kept) && kept.chain.is_spent();
   });
+  tell_of_harm();
 }
 
-// A chain that is behind goes to the end of the queue after each window.
-wire::Task<> Keeper::work() {
-  ++workers_;
-  while (!queue_.empty()) {
-    Kept& kept = *queue_.front();
-    queue_.pop_front();
-    kept.busy = kept.chain.is_due();
+void Keeper::tell_of_harm() {
+  std::set<StreamId>& harmed = context_.roll.own_health().harmed;
+  harmed.clear();
+  for (const auto& [name, kept] : kept_) {
+    if (harmed.size() < kMostToldOfHarm && kept.chain.leads() && context_.loop.now() < kept.harmed_until)
+      harmed.insert(kept.chain.stream());
+  }
+}
+
+// A chain that is behind queues again after each window.
+wire::Task<> Keeper::work(Queue& queue) {
+  ++queue.workers;
+  while (!queue.waiting.empty()) {
+    Kept& kept = *queue.waiting.front();
+    queue.waiting.pop_front();
+    kept.busy = is_due(kept);
     if (!kept.busy) continue;
     co_await kept.chain.advance();
-    queue_.push_back(&kept);
+    const Nanos now = context_.loop.now();
+    if (kept.chain.leads() && kept.chain.looks_harmed()) kept.harmed_until = now + kHarmedFor;
+    if (kept.chain.leads() && kept.chain.is_current()) kept.next_look_at = now + kLookEvery;
+    kept.busy = false;
+    advance_if_due(kept);
   }
-  --workers_;
+  --queue.workers;
 }
 
 wire::Task<Glimpse::Reply> Keeper::glimpse(Glimpse request) {
   const cluster::Job* job = context_.ledger().job(request.job);
-  if (enabled_ && job != nullptr && is_grouped(job->record->stream) && keeps(job->record->stream)) {
+  const bool is_on_demand =
+      job != nullptr && (is_grouped(job->record->stream) || assembler::has_backlog(*job, context_.open_window()));
+  if (enabled_ && is_on_demand && keeps(job->record->stream)) {
     Kept& kept = keep(request.job);
+    kept.chain.note_reports();
     const Nanos asked_at = context_.loop.now();
     if (std::exchange(kept.watched_until, asked_at + kWatchedFor) <= asked_at) kept.watched_from = asked_at;
     const Nanos deadline = kept.watched_from + kFirstReadersWait;

@@ -6,6 +6,9 @@
 //
 // There may be thousands of grouped jobs (wire/placement.hpp), so one has a chain only while somebody asks about it.
 // Such a job is small, and the first readers can wait for its chain to be built.
+//
+// Early work slows the work on a backlog. So a chain that leads follows the present only while somebody asks about its
+// job, or that looks harmed. Other jobs get a look now and then, which goes after such work.
 #pragma once
 
 #include <deque>
@@ -17,7 +20,7 @@ namespace holdup::early {
 class Keeper {
  public:
   // Unless it is `enabled`, it keeps no chains and gives no answers.
-  Keeper(cluster::Context& context, assembler::Gate& gate, cluster::Bodies& bodies, bool enabled);
+  Keeper(cluster::Context& context, assembler::Gate& gate, cluster::Bodies& bodies, bool enabled, OnPresent on_present);
 
   // One line of JSON, without the newline; empty unless there is one to show of a window `after` this one.
   wire::Task<std::string> answer(std::string job, WindowId after);
@@ -27,6 +30,11 @@ class Keeper {
     Chain chain;
     bool busy = false;  // it is queued or advancing
     Nanos watched_from = 0, watched_until = 0;
+    Nanos harmed_until = 0, next_look_at = 0;  // while its chain leads
+  };
+  struct Queue {
+    int most_workers = 0, workers = 0;
+    std::deque<Kept*> waiting;
   };
 
   // The first few peers in the line of a stream that answer their pings.
@@ -35,9 +43,12 @@ class Keeper {
   wire::Task<> schedule();
   bool is_grouped(StreamId stream) const;
   Kept& keep(const std::string& job);
+  bool is_followed(const Kept& kept) const;
+  bool is_due(Kept& kept);
   void advance_if_due(Kept& kept);
+  void tell_of_harm();
   void advance_due_chains();
-  wire::Task<> work();
+  wire::Task<> work(Queue& queue);
   wire::Task<Glimpse::Reply> glimpse(Glimpse request);
   wire::Task<ListHeard::Reply> list_heard(ListHeard request);
 
@@ -45,9 +56,9 @@ class Keeper {
   assembler::Gate& gate_;
   cluster::Bodies& bodies_;
   bool enabled_;
+  OnPresent on_present_;
   std::map<std::string, Kept> kept_;
-  std::deque<Kept*> queue_;
-  int workers_ = 0;
+  Queue followed_, looks_;
   wire::Scope scope_;
 };
 

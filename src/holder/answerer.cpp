@@ -97,6 +97,7 @@ void Answerer::start_waiting(bool with_large) {
     if (question->started || !(with_large || cache_.is_small(question->peak_bytes))) continue;
     const cluster::Ask& request = question->request;
     if (request.window != 0) question->turn = cache_.turn(request.slice.stream, request.window).value_or(0);
+    if (SliceCache::is_past_backlog(question->turn)) question->turn = 0;
     waiting.push_back(question);
   }
   std::ranges::stable_sort(waiting, {}, [](Queue::iterator question) { return question->turn; });

@@ -10,6 +10,7 @@ namespace holdup::holder {
 
 // Answers the engine's questions about slices. Questions wait in one queue, those of the earliest window first, until
 // there is memory for them. So a backlog makes the queue longer, and changes nothing about what an answer costs.
+// Questions about the present, which early answers put ahead of a backlog, rank with those of the earliest window.
 //
 // No peer holds all of a split job's slice. The one that is asked is its *walker*. It has surveys, look-ups and audits
 // canvassed. For other questions it starts with no segment, and pulls those that the engine says it lacks.

@@ -48,7 +48,11 @@ wire::Task<cluster::ListSegments::Reply> Fencing::list(cluster::ListSegments req
   } else if (const OpenStream* stream = streams_.find(request.stream); stream && request.statements_from != 0) {
     for (const auto& [window, open] : stream->windows) {
       if (window < request.statements_from || window > request.window) continue;
-      for (const auto& [key, envelope] : open.filed.envelopes) reply.blobs.push_back(envelope);
+      if (window < request.watermarks_from) {
+        std::ranges::copy(open.filed.notices, std::back_inserter(reply.blobs));
+      } else {
+        for (const auto& [key, envelope] : open.filed.envelopes) reply.blobs.push_back(envelope);
+      }
     }
   }
   reply.sheds = store_.sheds(request.stream, first_slice(request.window));

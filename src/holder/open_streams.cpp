@@ -17,6 +17,7 @@ constexpr std::size_t kHindsightVouches = kMaxWorkers / 4;
 void Filed::add(WindowId window, const Blob& envelope, const wire::Statement& statement) {
   const Blob copy{std::string(envelope.view())};  // or it would keep the segments of its request in memory
   if (!envelopes.emplace(segment::peek(copy.view()).key, copy).second) return;
+  if (statement.kind != wire::Statement::Kind::watermark) notices.push_back(copy);
   if (!statement.is_own()) return;
   (statement.closes(window) && !statement.provisional ? closed : greeted).insert(statement.source);
   const auto has_ended = [](const wire::Life& life) { return life.state == wire::LifeState::ended; };

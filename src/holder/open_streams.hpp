@@ -23,6 +23,7 @@ struct OpenSlice {
 // The statements of one window that are synced, and what a poll tells of them.
 struct Filed {
   std::map<segment::Key, Blob> envelopes;
+  std::vector<Blob> notices;  // those of them that are no watermarks
   std::set<wire::SourceId> greeted, closed, finished;
   std::vector<std::pair<wire::Launch, cluster::BitSet>> steady;
   std::vector<cluster::Turnout> elastic;

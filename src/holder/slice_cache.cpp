@@ -47,7 +47,7 @@ std::optional<WindowId> SliceCache::turn(StreamId stream, WindowId window) {
 WindowId SliceCache::turn_of(const Id& id) {
   const auto& [stream, slice, digest, workers] = id;
   const std::optional<WindowId> own = turn(stream, window_of(slice));
-  if (!own) return -1;
+  if (!own || is_past_backlog(*own)) return -1;
   return *own == -1 && window_of(slice + 1) > window_of(slice) ? 0 : *own;
 }
 

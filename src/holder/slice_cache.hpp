@@ -7,6 +7,7 @@
 #include "analysis/cost.hpp"
 #include "analysis/engine.hpp"
 #include "holder/layout.hpp"
+#include "wire/backlog.hpp"
 
 namespace holdup::holder {
 
@@ -42,6 +43,8 @@ class SliceCache {
   // How many of its job's windows are to be published before this one. Negative once it has been, and nothing if
   // the ledger does not show the stream.
   std::optional<WindowId> turn(StreamId stream, WindowId window);
+  // Only an early answer asks about a window with such a turn. Its report is too far off to keep its slices for.
+  static bool is_past_backlog(WindowId turn) { return turn > wire::kBacklogWindows; }
   // Part of the budget is kept for these, so that they never wait for a large job.
   bool is_small(std::size_t peak_bytes) const { return peak_bytes <= std::min(budget_bytes_ / 16, 16 * kMiB); }
 

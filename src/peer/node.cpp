@@ -75,7 +75,7 @@ struct Node::Impl {
         planner(context, options.split),
         admission(context, {options.measure_cpu, options.assured_jobs}),
         padder(context, ledger),
-        keeper(context, assembler.gate(), bodies, options.early_answers),
+        keeper(context, assembler.gate(), bodies, options.early_answers, options.on_present),
         steward(context, options.fleet_above),
         membership(context, options.zone, options.tolerate) {
     if (options.least_shed_weight) context.least_shed_weight = *options.least_shed_weight;

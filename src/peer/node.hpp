@@ -41,6 +41,7 @@ class Node {
     int tolerate = 1;
     assembler::SplitRule split;
     bool early_answers = true;
+    std::function<void(const std::string& job, const std::string& answer)> on_present;  // see early::OnPresent
     std::size_t fleet_above = kFleetAbove;           // running jobs; see cluster::Keeping
     std::optional<std::uint64_t> least_shed_weight;  // in place of cluster::kLeastShedWeight
     std::function<CpuUse()> measure_cpu;             // these two as in assembler::AdmissionControl

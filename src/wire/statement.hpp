@@ -18,6 +18,7 @@
 // A watermark is sent only when every segment of its own and earlier windows is settled: acknowledged, refused or
 // dropped. So once a window's watermarks are in, nothing more is on its way. Losing a statement is always safe, as it
 // can only make a report partial. While holders turn segments away, a provisional watermark goes ahead of the true one.
+// So it does for the present, while a backlog is being delivered (backlog.hpp).
 //
 // Each statement is complete in itself, and is stored and fenced as an envelope (segment/envelope.hpp) in the last
 // slice of a window. source_protocol.hpp says how it gets there.

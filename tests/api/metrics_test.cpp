@@ -29,6 +29,35 @@ TEST(Metrics, ASpellThatANewRunWillContinueDoesNotEndBeforeItsFirstReport) {
   EXPECT_THAT(metrics_after_harm(2, 27, 34), testing::HasSubstr("harmed_seconds{job_name=\"j\"} 70\n"));
 }
 
+// The job's 10 reports are healthy, and it has been harmed in the early answers of the 70 windows from 200 on.
+std::string metrics_behind_backlog(WindowId next, WindowId now) {
+  TestPeer peer;
+  peer.publish("j", std::string(10, '.'));
+  peer.get(job_path("j", "incidents"));
+  for (WindowId window = 200; window < 270; ++window)
+    peer.backend.present->add("j", make_report("j", kStart + window, '3'));
+  peer.backend.change([&](peer::Status& status) {
+    status.time = window_start(kStart + now);
+    status.jobs = {{.job = "j", .generation = 1, .running = true, .published = kStart + next - 1}};
+    status.jobs[0].sealed = kStart + next - 1;
+    status.jobs[0].next = kStart + next;
+  });
+  return peer.get("/metrics");
+}
+
+TEST(Metrics, BehindABacklogAJobPagesFromItsEarlyAnswers) {
+  const std::string text = metrics_behind_backlog(10, 271);
+  EXPECT_THAT(text, testing::HasSubstr("harmed_seconds{job_name=\"j\"} 70\n"));
+  EXPECT_THAT(text, testing::Not(testing::HasSubstr("harmed_seconds{job_name=\"j\"} 0\n")));
+  EXPECT_THAT(text, testing::HasSubstr("paging_seconds{job_name=\"j\",kind=\"slow_worker\""));
+  EXPECT_THAT(text, testing::HasSubstr("report_age_seconds{job_name=\"j\"} 261\n"));
+}
+
+TEST(Metrics, EarlyAnswersGiveWayOnceTheyAreOldOrTheReportsHaveCaughtUp) {
+  EXPECT_THAT(metrics_behind_backlog(10, 290), testing::HasSubstr("harmed_seconds{job_name=\"j\"} 0\n"));
+  EXPECT_THAT(metrics_behind_backlog(268, 271), testing::HasSubstr("harmed_seconds{job_name=\"j\"} 0\n"));
+}
+
 // Of a job that has every kind of series, and whatever is in `more`.
 std::string fullest_metrics(Json more) {
   TestPeer peer;

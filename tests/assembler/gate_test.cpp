@@ -15,7 +15,7 @@ class Gates : public testing::Test {
   std::vector<int> pass_through(int count, bool leaving) {
     std::vector<int> order;
     const auto window = [&](int number) -> wire::Task<> {
-      const Gate::Pass pass = co_await gate.enter();
+      const Gate::Pass pass = co_await gate.enter(Turnstile::Work::prompt);
       order.push_back(number);
       if (std::ssize(order) == count) runtime.stop();
       if (leaving) runtime.loop().post([pass] { pass.set(true); });
@@ -40,6 +40,45 @@ TEST_F(Gates, LetAFewInAndTheRestInTurn) {
 }
 
 TEST_F(Gates, AreNotBlockedByWindowsThatAreStuck) { EXPECT_THAT(pass_through(17, false), testing::SizeIs(17)); }
+
+class Backlogs : public Gates {
+ protected:
+  using Work = Turnstile::Work;
+
+  void send(Work work, int count) {
+    for (; count > 0; --count) scope.spawn(enter(work));
+  }
+  wire::Task<> enter(Work work) {
+    const Gate::Pass pass = co_await gate.enter(work);
+    passes.push_back(pass);
+    entered.push_back(work);
+  }
+  void let_first_leave() {
+    passes.front().set(true);
+    runtime.loop().post([this] { runtime.stop(); });
+    runtime.run();
+  }
+
+  std::vector<Gate::Pass> passes;
+  std::vector<Work> entered;
+  wire::Scope scope;
+};
+
+TEST_F(Backlogs, OfAHarmedJobGoToTheFront) {
+  send(Work::backlog, 20);
+  send(Work::harmed_backlog, 1);
+  let_first_leave();
+  ASSERT_THAT(entered, testing::SizeIs(17));
+  EXPECT_EQ(entered.back(), Work::harmed_backlog);
+}
+
+TEST_F(Backlogs, OfOtherJobsKeepToOnePlaceWhileItAdvancesButPromptJobsDoNot) {
+  gate.turnstile().note_harmed_progress();
+  send(Work::backlog, 5);
+  send(Work::prompt, 2);
+  let_first_leave();
+  EXPECT_THAT(entered, testing::ElementsAre(Work::backlog, Work::prompt, Work::prompt, Work::backlog));
+}
 
 }  // namespace
 }  // namespace holdup::assembler

@@ -204,6 +204,54 @@ TEST_F(CourierTest, GivesUpEvenNotesInALongOutageAndThenCatchesUp) {
   EXPECT_EQ(cluster.durable(0).back().header.events, kEventsPerSegment);
 }
 
+// It has a minute's backlog, and a link that carries each slice's two copies in so many ms.
+class BehindABacklog : public CourierTest {
+ protected:
+  void come_back(std::size_t ms_per_slice) {
+    start_source();
+    run(10);
+    const std::size_t slice_bytes = kWorkers * cluster.offered.begin()->second.bytes.size();
+    peers.clear();
+    run(600);
+    uplink.bytes_per_ms = 2 * slice_bytes / ms_per_slice;
+    back = window_at(world.now());
+    for (const wire::Address& address : cluster.peers) start_peer(address);
+  }
+  std::ptrdiff_t slices_delivered(WindowId from, WindowId before) const {
+    return std::ranges::count_if(cluster.durable(0), [=](const segment::Segment& each) {
+      return window_of(each.header.slice) >= from && window_of(each.header.slice) < before;
+    });
+  }
+
+  WindowId back = 0;
+};
+
+TEST_F(BehindABacklog, ThePresentGoesFirstWithAProvisionalWatermark) {
+  come_back(20);
+  run(50);
+  EXPECT_EQ(slices_delivered(back - 2, back + 3), 50);
+  EXPECT_EQ(slices_delivered(back - 20, back - 10), 0);
+  const auto closes_present = [&](const wire::Statement& each) { return each.provisional && each.closes(back + 2); };
+  EXPECT_EQ(std::ranges::count_if(cluster.stated, closes_present), 1);
+  expect_all_acknowledged();
+}
+
+TEST_F(BehindABacklog, TheBacklogKeepsHalfOfAPoorLink) {
+  come_back(80);
+  run(200);
+  EXPECT_GE(slices_delivered(back - 60, back - 10), slices_delivered(back + 1, back + 20));
+  EXPECT_GT(slices_delivered(back + 1, back + 20), 0);
+}
+
+TEST_F(BehindABacklog, AHolderWithNoRoomForThePresentDoesNotHoldTheBacklogUp) {
+  come_back(5);
+  cluster.answer = [this](const wire::Address&, const segment::Header& header) {
+    return window_of(header.slice) < back - 5 ? PutStatus::stored : PutStatus::retry;
+  };
+  run(80);
+  EXPECT_EQ(slices_delivered(back - 55, back - 5), 500);
+}
+
 // The time is taken from the job's cores.
 TEST_F(CourierTest, CatchesUpInTimeThatIsLinearInItsBacklog) {
   const auto cpu_to_deliver = [](int slices) {

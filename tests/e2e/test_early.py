@@ -65,6 +65,17 @@ def test_a_frozen_process_is_named_before_its_report(cluster: Cluster) -> None:
     assert answer["code"] == 1 and not answer["complete"]
 
 
+def test_a_relaunch_is_told_while_the_windows_of_the_crash_still_wait(cluster: Cluster) -> None:
+    first = cluster.start("synth", "--job", "j", *SMALL_JOB)
+    cluster.wait_for_report("j", lambda report: report["complete"])
+    first.kill()
+    time.sleep(3)
+    cluster.start("synth", "--job", "j", *SMALL_JOB)
+    answer = early_answer(cluster, lambda answer: answer["generation"] == 2)
+    assert answer["verdict"]["kind"] != "silent_worker"
+    assert why(cluster, "--final")["generation"] == 1
+
+
 def test_an_elastic_job_gets_an_all_clear_while_its_reports_wait(cluster: Cluster) -> None:
     cluster.start("synth", "--job", "j", "--elastic", "--workers", 3)
     answer = early_answer(cluster, lambda answer: answer["code"] == 0 and len(answer["workers"]) == 4)

@@ -220,6 +220,84 @@ TEST_F(Early, WorkIsGivenUpWhileReportsQueueForAnalysis) {
   EXPECT_GT(total("windows_analysed_early"), 0);
 }
 
+// The parameter is whether the cluster is a fleet. It is away for 80 s, and slow to work those off.
+class EarlyAfterOutage : public Early, public testing::WithParamInterface<bool> {
+ protected:
+  static constexpr double kBack = 95;
+
+  void launch_and_lose_the_cluster() {
+    if (GetParam()) fleet_above = 0;
+    for (const char* address : {"a", "b", "c"}) start(address);
+    world.run_for(4 * kSecond);
+    launch();
+    at(15);
+    for (auto& [address, peer] : peers) peer.loop.pause();
+    at(kBack);
+    server.commit_time = 250 * kMillisecond;
+    for (auto& [address, peer] : peers) peer.loop.resume();
+  }
+  double behind() { return now() - static_cast<double>(published("a") - first_window()); }
+};
+
+TEST_P(EarlyAfterOutage, ThePresentIsToldFirstAndEveryReportFollows) {
+  fates[2] = {.slow_from = kBack - 10, .slow_until = kBack + 8};
+  launch_and_lose_the_cluster();
+  at(kBack + 4);
+  EXPECT_THAT(said_until(kBack + 9), ElementsAre("slow_worker 2"));
+  at(kBack + 11);
+  EXPECT_THAT(said_until(kBack + 13), ElementsAre("none"));
+  EXPECT_GT(behind(), 30);
+  ASSERT_TRUE(run_until([&] { return behind() < 3; }, 100 * kSecond));
+  const std::vector<std::string> all = reports(110);
+  EXPECT_EQ(Json::parse(all.back())["window"], first_window() + 109);
+  EXPECT_THAT(all, testing::Each(testing::HasSubstr(R"("complete":true)")));
+}
+
+TEST_P(EarlyAfterOutage, AProcessThatFinishedMeanwhileIsNotMissed) {
+  fates[5].finishes = 18;
+  launch_and_lose_the_cluster();
+  at(kBack + 8);
+  EXPECT_THAT(said_until(kBack + 12), ElementsAre("none"));
+  EXPECT_GT(behind(), 30);
+}
+
+TEST_P(EarlyAfterOutage, AJobThatIsWellAndUnwatchedOnlyGetsALook) {
+  launch_and_lose_the_cluster();
+  at(kBack + 15);
+  EXPECT_GT(behind(), 30);
+  EXPECT_THAT(total("windows_analysed_early"), testing::AllOf(testing::Ge(3), testing::Le(8)));
+}
+
+TEST_P(EarlyAfterOutage, AJobThatLooksHarmedIsFollowedThoughNobodyAsks) {
+  fates[2].slow_from = kBack - 10;
+  launch_and_lose_the_cluster();
+  at(kBack + 15);
+  EXPECT_GE(total("windows_analysed_early"), 14);
+}
+
+INSTANTIATE_TEST_SUITE_P(, EarlyAfterOutage, testing::Bool());
+
+// The parameter is for how many seconds the job is down.
+class EarlyRelaunch : public Early, public testing::WithParamInterface<double> {};
+
+TEST_P(EarlyRelaunch, IsToldWhileTheWindowsOfTheCrashStillWait) {
+  launch();
+  at(4.5);
+  kill_job();
+  const double back = 4.5 + GetParam();
+  at(back);
+  relaunch();
+  for (at(back + 2); now() < back + 5; world.run_for(300 * kMillisecond)) {
+    const Json early = answer("a");
+    ASSERT_FALSE(early.is_null()) << now();
+    EXPECT_EQ(early["generation"], 2);
+    EXPECT_THAT(early["verdict"].value("kind", ""), testing::AnyOf("none", "unknown"));
+  }
+  EXPECT_LT(published("a"), first_window() + back);
+}
+
+INSTANTIATE_TEST_SUITE_P(, EarlyRelaunch, testing::Values(2, 5.3, 20));
+
 // The parameters are the tenth of a second in which it freezes, and the workers that the job declares.
 class EarlyFreeze : public Early, public testing::WithParamInterface<std::tuple<int, std::uint32_t>> {};
 

@@ -27,6 +27,15 @@ class LockStepFixture : public NodeFixture {
     at(0);
     for (WorkerId worker = 0; worker < kWorkers; ++worker) members_.emplace_back(*this, worker).tick();
   }
+  // Another run of the job begins now, in new processes. Of the fates, only slowness applies to it.
+  void relaunch() {
+    ++run_;
+    for (Fate& fate : fates) fate = {fate.slow_from, fate.slow_until};
+    for (WorkerId worker = 0; worker < kWorkers; ++worker) members_.emplace_back(*this, worker).tick();
+  }
+  void kill_job() {
+    for (Member& member : members_) member.loop.stop();
+  }
   void at(double time) { world.run_for(time_of(time) - world.now()); }
   double now() const { return static_cast<double>(world.now() - start_) / kSecond; }
   WindowId first_window() const { return window_at(start_); }
@@ -38,19 +47,20 @@ class LockStepFixture : public NodeFixture {
   std::uint32_t declared = kWorkers;
 
  private:
-  class Member : Process {
+  class Member : public Process {
    public:
     Member(LockStepFixture& job, WorkerId id)
-        : Process(job, address_of(id)),
+        : Process(job, job.address_of(id)),
           job_(job),
           id_(id),
-          slice_(slice_at(job.start_)),
-          courier_(loop, network, {"job", "1", job.declared, {"a", "b", "c"}}),
+          key_{id, id + 1 + (job.run_ - 1) * kWorkers},
+          slice_(slice_at(job.world.now())),
+          courier_(loop, network, {"job", std::to_string(job.run_), job.declared, {"a", "b", "c"}}),
           cutter_(
-              {id, id + 1}, {.process = address_of(id)}, slice_,
+              key_, {.process = job.address_of(id)}, slice_,
               [](segment::OpId op) -> std::string_view { return op == kWork ? "work" : ""; },
               [this](const Blob& segment) { tell([this, segment] { courier_.submit({segment}); }); }) {
-      tell([this] { courier_.open({id_, id_ + 1}, job_.start_); });
+      tell([this, began = slice_start(slice_)] { courier_.open(key_, began); });
     }
 
     void tick() {
@@ -104,16 +114,18 @@ class LockStepFixture : public NodeFixture {
 
     LockStepFixture& job_;
     WorkerId id_;
+    segment::Key key_;
     SliceId slice_;
     client::Courier courier_;
     segment::Cutter cutter_;
     bool is_stuck_ = false;
   };
 
-  static wire::Address address_of(WorkerId worker) { return "process" + std::to_string(worker); }
+  wire::Address address_of(WorkerId worker) const { return "process" + std::to_string(worker + (run_ - 1) * kWorkers); }
   Nanos time_of(double time) const { return start_ + std::llround(time * 1000) * kMillisecond; }
 
   Nanos start_ = 0;
+  std::uint32_t run_ = 1;
   std::deque<Member> members_;
 };
 

@@ -62,6 +62,8 @@ else()
   add_test(NAME sim_recovery_after_slow_links COMMAND simulate --fleet --overload 951000014 1)
   add_test(NAME sim_links_are_freed_by_timeouts COMMAND simulate --fleet --overload 1799562573050 1)
   seeds(sim_stalled 12 --stalled)
+  seeds(sim_outage 8 --outage)
+  seeds(sim_fleet_outage 5 --fleet --outage)
   # These once failed over coordinators, though they tell other stories now.
   add_test(NAME sim_unheard_coordinator COMMAND simulate --overload 1400300064 1)
   add_test(NAME sim_two_coordinators COMMAND simulate --elastic 1400200392 1)

@@ -5,7 +5,7 @@
 // --placed-upkeep, the cluster has zones, tolerates two failures or splits its jobs, and peers fail together. With
 // --fleet before all else, there are more jobs, and few are enough to make the cluster a fleet (cluster/keeping.hpp).
 // With --overload, any of those runs of faults happens while the cluster cannot keep up, and sheds. With --stalled,
-// one job gets no reports until the faults end.
+// one job gets no reports until the faults end. With --outage, the faults begin in or after an outage (outage.hpp).
 //
 // A run injects faults, heals them, demands that the cluster recovers, ends the jobs, and then checks every report.
 #include <spdlog/spdlog.h>
@@ -16,6 +16,7 @@
 
 #include "sim/early_reader.hpp"
 #include "sim/faults.hpp"
+#include "sim/outage.hpp"
 #include "sim/overload.hpp"
 #include "sim/upkeep.hpp"
 
@@ -42,12 +43,13 @@ Machine::Settings settings_for(int pace, bool small_jobs_may_shed) {
 class Run {
  public:
   Run(std::uint64_t seed, bool narrated, bool crowded, bool elastic = false, bool laid_out = false,
-      bool overloaded = false, bool stalled = false)
+      bool overloaded = false, bool stalled = false, bool outage = false)
       : stage_(seed, narrated),
         crowded_(crowded),
         elastic_(elastic),
         overloaded_(overloaded),
         stalled_(stalled),
+        outage_(outage),
         layout_(laid_out ? Layout::draw(stage_.random) : Layout{}) {}
 
   Run& reuse_blocks() {
@@ -64,13 +66,15 @@ class Run {
     if (crowded_) faults_.crowd();
     if (elastic_) make_elastic();
     if (!peers_well() && !lives_only_) faults_.fail_together();
-    if (singly_ || peers_well() || lives_only_) await("the peers to start", [&] { return cluster_.all_ready(); });
+    if (singly_ || peers_well() || lives_only_ || outage_)
+      await("the peers to start", [&] { return cluster_.all_ready(); });
     stage_.world.run_for(stage_.random.between(0, kSecond));
     // A first window that is not whole would wait for the grace.
     if (prompt_) stage_.world.run_for(kWindowLength - stage_.world.now() % kWindowLength);
     const bool staggered = !prompt_ && !launches_only_ && stage_.random.one_in(lives_only_ ? 2 : 5);
     for (Job& job : cluster_.jobs) job.begin_run(staggered ? kStagger : 0);
     if (stalled_) stall_last_job();
+    if (outage_) lose_the_cluster();
     for (std::int64_t ticks = overloaded_ ? stage_.random.between(40, 160) : 0; ticks > 0; --ticks) {
       overload_.sustain();
       tick();
@@ -83,6 +87,7 @@ class Run {
     }
     if (overloaded_) overload_.end();
     if (stalled_) stage_.ledger.holds_up = nullptr;
+    stage_.ledger.commit_time = 0;
     faults_.heal();
     tick();
     const WindowId healed = window_at(stage_.world.now());
@@ -143,6 +148,17 @@ class Run {
                 job.name, window, "promise 5: a stalled neighbour made a report late or partial");
       }
     }
+  }
+
+  void lose_the_cluster() {
+    const WindowId whole_from = window_at(stage_.world.now() + kStagger);
+    await("a complete report", [&] { return complete_reports_since(whole_from); });
+    Outage outage(cluster_, [this] { tick(); });
+    if (crowded_) faults_.keep_to_sources();
+    outage.sit_out([this] {
+      if (crowded_) faults_.inject();
+    });
+    if (!crowded_) outage.check_present();
   }
 
   void make_elastic() {
@@ -252,19 +268,22 @@ class Run {
   }
 
   Stage stage_;
-  const bool crowded_, elastic_, overloaded_, stalled_;
+  const bool crowded_, elastic_, overloaded_, stalled_, outage_;
+  const bool may_be_mild_ = !stalled_ && !outage_;
   const Layout layout_;
-  const bool singly_ = !stalled_ && !crowded_ && !overloaded_ && stage_.random.one_in(layout_.is_plain() ? 5 : 3);
-  const bool launches_only_ = !stalled_ && !singly_ && stage_.random.one_in(crowded_ ? 4 : 6);
-  const bool sources_only_ = !stalled_ && !singly_ && !launches_only_ && stage_.random.one_in(crowded_ ? 4 : 6);
-  const bool lives_only_ = !stalled_ && !singly_ && !overloaded_ && !peers_well() && stage_.random.one_in(5);
+  const bool singly_ = may_be_mild_ && !crowded_ && !overloaded_ && stage_.random.one_in(layout_.is_plain() ? 5 : 3);
+  const bool launches_only_ = may_be_mild_ && !singly_ && stage_.random.one_in(crowded_ ? 4 : 6);
+  const bool sources_only_ = may_be_mild_ && !singly_ && !launches_only_ && stage_.random.one_in(crowded_ ? 4 : 6);
+  const bool lives_only_ = may_be_mild_ && !singly_ && !overloaded_ && !peers_well() && stage_.random.one_in(5);
   const bool prompt_ = singly_ || (lives_only_ && stage_.random.one_in(crowded_ ? 2 : 5));
   // A few runs are long enough to close silent jobs, trim spans, and leave holes between them.
-  const int pace_ =
-      !crowded_ && stage_.random.one_in(lives_only_ ? 20 : 100) ? static_cast<int>(stage_.random.between(5, 40)) : 1;
-  Cluster cluster_{stage_,
-                   !crowded_ && !singly_ && !peers_well() && !lives_only_ && (stalled_ || stage_.random.one_in(3)),
-                   settings_for(pace_, overloaded_ || is_tolerable() || lives_only_), layout_, stalled_ ? 2U : 1U};
+  const int pace_ = !crowded_ && !outage_ && stage_.random.one_in(lives_only_ ? 20 : 100)
+                        ? static_cast<int>(stage_.random.between(5, 40))
+                        : 1;
+  Cluster cluster_{
+      stage_,
+      !crowded_ && !singly_ && !peers_well() && !lives_only_ && !outage_ && (stalled_ || stage_.random.one_in(3)),
+      settings_for(outage_ ? 20 : pace_, overloaded_ || is_tolerable() || lives_only_), layout_, stalled_ ? 2U : 1U};
   Oracle& oracle_ = cluster_.oracle;
   Faults faults_{cluster_, singly_, pace_};
   Overload overload_{cluster_};
@@ -293,6 +312,10 @@ std::uint64_t play_overload(std::uint64_t seed, bool narrated) {
 
 std::uint64_t play_stalled(std::uint64_t seed, bool narrated) {
   return Run(seed, narrated, false, false, seed % 3 == 0, false, true).play();
+}
+
+std::uint64_t play_outage(std::uint64_t seed, bool narrated) {
+  return Run(seed, narrated, seed % 2 == 0, seed % 3 == 0, seed % 5 == 0, false, false, true).play();
 }
 
 std::string crash_notice;
@@ -324,17 +347,18 @@ int main(int argc, char** argv) {
       {"--lives", holdup::sim::play_lives},     {"--overload", holdup::sim::play_overload},
       {"--placed", holdup::sim::play_placed},   {"--placed-upkeep", holdup::sim::play_placed_upkeep},
       {"--elastic", holdup::sim::play_elastic}, {"--stalled", holdup::sim::play_stalled},
-      {"--reused", holdup::sim::play_reused}};
+      {"--reused", holdup::sim::play_reused},   {"--outage", holdup::sim::play_outage}};
   holdup::sim::Stage::of_fleets = !arguments.empty() && arguments.front() == std::string_view("--fleet");
   if (holdup::sim::Stage::of_fleets) arguments = arguments.subspan(1);
   const auto kind = arguments.empty() ? kinds.end() : kinds.find(arguments.front());
   if (kind != kinds.end()) arguments = arguments.subspan(1);
   if (arguments.empty() || arguments.size() > 2) {
-    fmt::print(stderr,
-               "usage: simulate [--fleet] "
-               "[--upkeep|--chores|--lives|--elastic|--reused|--overload|--stalled|--placed|--placed-upkeep] FIRST "
-               "COUNT, or a SEED "
-               "in place of those two\n");
+    fmt::print(
+        stderr,
+        "usage: simulate [--fleet] "
+        "[--upkeep|--chores|--lives|--elastic|--reused|--overload|--stalled|--outage|--placed|--placed-upkeep] FIRST "
+        "COUNT, or a SEED "
+        "in place of those two\n");
     return 2;
   }
   const bool narrated = arguments.size() == 1;

@@ -63,26 +63,38 @@ void drop_unsafe_findings(const Absences& absences, Tree& verdict) {
   }
 }
 
+void withhold_verdict(const std::string& text, const char* advice, Tree& answer) {
+  answer["health"] = {{"state", "unknown"}};
+  answer["verdict"] = {{"kind", "unknown"}, {"text", text}, {"advice", advice}};
+  answer.erase("explanation");
+}
+
 // That a process has fallen silent is a fact, whatever it means. The other suspects may be its victims.
 bool tell_only_of_silence(const WindowSpec& spec, Tree& answer) {
   auto& suspects = answer.at("suspects").get_ref<Tree::array_t&>();
   std::erase_if(suspects, [](const Tree& suspect) { return !suspect.contains("silent"); });
   if (spec.quiet.empty() || suspects.empty()) return false;
-  answer["health"] = {{"state", "unknown"}};
-  answer["verdict"] = {
-      {"kind", "unknown"},
-      {"text", suspects.front().at("text").get<std::string>() + " It is not yet known whether the job waits for it."},
-      {"advice", "See whether it is frozen, dead or cut off, and ask again in a few seconds."}};
-  answer.erase("explanation");
+  withhold_verdict(
+      suspects.front().at("text").get<std::string>() + " It is not yet known whether the job waits for it.",
+      "See whether it is frozen, dead or cut off, and ask again in a few seconds.", answer);
   return true;
+}
+
+void tell_only_that_it_runs(Tree& answer) {
+  answer["suspects"] = Tree::array();
+  withhold_verdict("The job is running, but the events of some of its processes are lacking.",
+                   "Restart nothing on this evidence, and ask again in a few seconds.", answer);
 }
 
 }  // namespace
 
-std::string early_answer(std::string_view report, const WindowSpec& spec) {
+std::string early_answer(std::string_view report, const WindowSpec& spec, bool stands_alone) {
   Tree answer = Tree::parse(report);
   if (const Absences absences(answer, spec); absences.any()) {
-    if (!absences.leave_standing(answer.at("verdict")) && !tell_only_of_silence(spec, answer)) return "";
+    if (!absences.leave_standing(answer.at("verdict")) && !tell_only_of_silence(spec, answer)) {
+      if (!stands_alone) return "";
+      tell_only_that_it_runs(answer);
+    }
     drop_unsafe_findings(absences, answer["verdict"]);
     answer["complete"] = false;
     answer["missing"] = absences.listed(answer["missing"], spec.late);

@@ -13,7 +13,8 @@ namespace holdup::analysis {
 constexpr bool are_too_many_absent(std::size_t absent, std::size_t workers) { return 2 * absent > workers; }
 
 // `report` is the engine's, for that spec. The answer is marked as early, and has neither digests nor the judge's
-// state, so nothing can be chained on it. Empty if it may not be shown.
-std::string early_answer(std::string_view report, const WindowSpec& spec);
+// state, so nothing can be chained on it. Empty if it may not be shown. But if it `stands_alone`, because the latest
+// report is of another launch or is long past, it is then shown with the verdict `unknown`.
+std::string early_answer(std::string_view report, const WindowSpec& spec, bool stands_alone = false);
 
 }  // namespace holdup::analysis

@@ -166,6 +166,12 @@ void Courier::pump() {
     backlog_.trim(options_.budget_bytes);
   }
   if (turned_away_) return backlog_.clear(Fate::refused);
+  if (const std::optional<WindowId> present = dispatcher_.follow_present(window_at(locator_.present()))) {
+    for (Source& source : sources_.all()) {
+      while (std::optional<Blob> watermark = source.preview_present(*present)) backlog_.add(std::move(*watermark));
+    }
+    backlog_.trim(options_.budget_bytes);
+  }
   dispatcher_.gather(std::ranges::all_of(sources_.all(), &Source::closed) ? 0 : options_.budget_bytes / 8);
   dispatcher_.dispatch_all(sources_.held_from());
   naming_.pump(sources_.newest());

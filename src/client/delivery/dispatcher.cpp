@@ -4,6 +4,7 @@
 
 #include "client/delivery/beat.hpp"
 #include "segment/envelope.hpp"
+#include "wire/backlog.hpp"
 
 namespace holdup::client {
 namespace {
@@ -21,6 +22,9 @@ constexpr Nanos kRetryAfter = 50 * kMillisecond;
 constexpr Nanos kHopelessAfter = 800 * kMillisecond;  // past slow; then even a slow third holder is worth trying
 constexpr int kWorthACopy = 3;                        // times as quick as a holder that is slow, but is answering
 constexpr Nanos kPutTimeout = 5 * kSecond;
+constexpr std::size_t kMostBytesAhead = 2 * kMiB;  // in flight
+// A holder that has just started also refuses, for a moment.
+constexpr Nanos kLeastInOrder = 100 * kMillisecond, kLongestInOrder = 5 * kSecond;
 constexpr Nanos kSpreadBeats = kSliceLength / kBeat;
 // A request costs a peer more than a small job's slice does, so a grouped job sends this many in one.
 constexpr SliceId kGatheredSlices = kSlicesPerWindow / 2;
@@ -74,7 +78,7 @@ struct Dispatcher::Shipment {
   Nanos sent_at = 0;
   std::size_t bytes = 0;
   std::vector<std::size_t> parcels;  // none for an offer
-  bool past_back_off = false;
+  bool past_back_off = false, goes_ahead = false;
 };
 
 // One Put.
@@ -139,13 +143,34 @@ void Dispatcher::gather(std::size_t room_bytes) {
   }
 }
 
+// A chain of early answers begins with a window that has been closed for a moment, which may be one before the last.
+std::optional<WindowId> Dispatcher::follow_present(WindowId open) {
+  const bool has_backlog =
+      std::max(backlog_.oldest_window().value_or(open), open_from()) < open - wire::kBacklogWindows;
+  if (!has_backlog) in_order_for_ = 0;
+  if (!has_backlog || stream_ == 0 || directory_.span_of(open) == nullptr || loop_.now() < in_order_until_ ||
+      directory_.shed_of(stream_).raised != 0) {
+    present_.reset();
+    return std::nullopt;
+  }
+  if (!present_) present_ = {.lead_in_before = open + 1};
+  return present_->from = open - wire::kLeadInWindows - 1;
+}
+
 void Dispatcher::dispatch_all(WindowId before) {
   if (stream_ == 0) return;
+  if (present_) dispatch_range(present_->from, before, true);
+  dispatch_range(0, present_ ? std::min(before, present_->from) : before, false);
+}
+
+void Dispatcher::dispatch_range(WindowId from, WindowId before, bool goes_ahead) {
   Consignments unsent;
+  std::size_t bytes_in_flight = 0;
   int waiting = 0, slices_in_flight = 0;
   SliceId last_in_flight = 0;
   const bool overloaded = directory_.shed_of(stream_).raised != 0;
-  for (auto lot = backlog_.lots().begin(); lot != backlog_.lots().end() && waiting < kMostWaitingLots;) {
+  auto lot = from == 0 ? backlog_.lots().begin() : backlog_.lots().lower_bound({first_slice(from), 0});
+  while (lot != backlog_.lots().end() && waiting < kMostWaitingLots) {
     const SliceId slice = lot->first.first;
     // A reply that is still on its way may yet acknowledge a slice that has since been sealed.
     if (slice < open_from_ && !lot->second.in_flight()) {
@@ -161,16 +186,23 @@ void Dispatcher::dispatch_all(WindowId before) {
       const Backlog::LotId whole = lot->first;
       lot = backlog_.divide(lot, *span, stream_);
       if (lot->first != whole) continue;
-      dispatch(lot, *span, unsent);
+      const bool is_new = lot->second.stream == 0;
+      const bool is_charged = goes_ahead && is_new && window_of(slice) >= present_->lead_in_before;
+      if (is_charged && present_->credit_bytes < 0) break;
+      dispatch(lot, *span, goes_ahead, unsent);
+      if (present_ && is_new && lot->second.stream != 0)
+        present_->credit_bytes += (is_charged ? -1 : goes_ahead ? 0 : 1) * static_cast<std::int64_t>(lot->second.bytes);
     }
     if (lot->second.in_flight() && std::exchange(last_in_flight, slice) != slice) ++slices_in_flight;
     waiting += span != nullptr && lot->second.stream == 0 && loop_.now() >= lot->second.held_until ? 1 : 0;
+    if (lot->second.in_flight()) bytes_in_flight += lot->second.bytes;
+    if (goes_ahead && bytes_in_flight >= kMostBytesAhead) break;
     ++lot;
   }
   for (Consignment& consignment : unsent) send(std::move(consignment));
 }
 
-void Dispatcher::dispatch(Backlog::Lots::iterator lot, const wire::Span& span, Consignments& unsent) {
+void Dispatcher::dispatch(Backlog::Lots::iterator lot, const wire::Span& span, bool goes_ahead, Consignments& unsent) {
   const Nanos now = loop_.now(), slow_after = directory_.slow_after();
   if (lot->second.stream != 0) backlog_.address(lot, stream_);
   if (const Nanos spread = spread_of(lot->second, span, stream_); spread > 0 && lot->second.held_until == 0)
@@ -202,10 +234,11 @@ void Dispatcher::dispatch(Backlog::Lots::iterator lot, const wire::Span& span, C
       const PeerHealth& peer = directory_.peer(holders[holder].peer);
       if (attempt.state != AttemptState::unsent || now < attempt.at || peer.down || peer.slow(now, slow_after) != slow)
         continue;
-      const bool sending = peer.has_room(now) || passes_back_off(lot->second, peer);
+      const bool overtakes = goes_ahead && !peer.wants_offer();
+      const bool sending = overtakes || peer.has_room(now) || passes_back_off(lot->second, peer);
       if (sending) {
         backlog_.address(lot, stream_);
-        Consignment consignment = consign(lot, holder, holders[holder].peer, span.quorum());
+        Consignment consignment = consign(lot, holder, holders[holder].peer, span.quorum(), overtakes);
         const bool may_join = span.group_of(stream_) && !peer.wants_offer();
         may_join ? join(std::move(consignment), unsent) : send(std::move(consignment));
       }
@@ -216,10 +249,11 @@ void Dispatcher::dispatch(Backlog::Lots::iterator lot, const wire::Span& span, C
 }
 
 Dispatcher::Consignment Dispatcher::consign(Backlog::Lots::iterator lot, int holder, const wire::Address& peer,
-                                            int quorum) {
+                                            int quorum, bool goes_ahead) {
   const bool offering = is_only_offered(lot->second, directory_.peer(peer));
   Shipment shipment{lot->first, stream_, holder, quorum, peer, loop_.now(), offering ? 0 : lot->second.bytes};
   shipment.past_back_off = passes_back_off(lot->second, directory_.peer(peer));
+  shipment.goes_ahead = goes_ahead;
   wire::Put request{.stream = stream_, .workers = workers_, .source = source_, .ready_at = lot->second.ready_at};
   for (std::size_t i = 0; i < lot->second.parcels.size(); ++i) {
     const Parcel& parcel = lot->second.parcels[i];
@@ -236,7 +270,7 @@ Dispatcher::Consignment Dispatcher::consign(Backlog::Lots::iterator lot, int hol
   }
   lot->second.attempts[holder].state = AttemptState::in_flight;
   lot->second.attempts[holder].at = shipment.sent_at;
-  if (!shipment.past_back_off) directory_.peer(peer).put_sent(shipment.sent_at, shipment.bytes);
+  if (!shipment.past_back_off && !goes_ahead) directory_.peer(peer).put_sent(shipment.sent_at, shipment.bytes);
   return {std::move(request), {shipment}, shipment.bytes};
 }
 
@@ -274,10 +308,14 @@ void Dispatcher::on_put(const Shipment& shipment, const std::optional<wire::Put:
   const bool offer_accepted = shipment.bytes == 0 && answered && !full;
   if (offer_accepted) {
     directory_.peer(shipment.peer).offer_accepted(shipment.sent_at);
-  } else if (!shipment.past_back_off) {
+  } else if (!shipment.past_back_off && !shipment.goes_ahead) {
     directory_.put_returned(shipment.peer, shipment.sent_at, loop_.now(), shipment.bytes, full || closed || !answered);
   }
-  if (says(PutStatus::stored)) directory_.peer(shipment.peer).put_stored(shipment.sent_at);
+  if (says(PutStatus::stored) && !shipment.goes_ahead) directory_.peer(shipment.peer).put_stored(shipment.sent_at);
+  if (full && present_ && loop_.now() >= in_order_until_) {
+    in_order_for_ = std::clamp(2 * in_order_for_, kLeastInOrder, kLongestInOrder);
+    in_order_until_ = loop_.now() + in_order_for_;
+  }
   if (full) hooks_.on_problem(shipment.peer + " is busy or full");
   if (answered && shipment.stream == stream_) {
     hear_open_from(reply->open_from);

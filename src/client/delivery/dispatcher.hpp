@@ -9,6 +9,10 @@ namespace holdup::client {
 //
 // It keeps a quorum storing a lot or about to, and prefers holders that have been quick. A parcel is acknowledged when
 // a quorum has stored it, and refused when a quorum never will, or when its window is known to be sealed.
+//
+// Lots go oldest first. Behind a backlog those of the present go ahead, but after the lead-in never more bytes of them
+// than of the backlog, which so keeps half of a poor link. Holders let them overtake, so they are left out of what is
+// known of each peer's queue. Only reports free a holder's room, so nothing goes ahead for a while after a refusal.
 class Dispatcher {
  public:
   struct Hooks {
@@ -25,6 +29,8 @@ class Dispatcher {
   void hear_open_from(SliceId open_from) { open_from_ = std::max(open_from_, open_from); }
   // Holds a grouped job's newest slices back for half a window at most, if the backlog is within so many bytes.
   void gather(std::size_t room_bytes);
+  // `open` is the present window. Returns the first of those that go ahead of the backlog, if any do.
+  std::optional<WindowId> follow_present(WindowId open);
   // Sends what is due of the windows before this one.
   void dispatch_all(WindowId before);
   // Whether every lot is held back or with a quorum, and cannot be overdue before the next cut.
@@ -41,8 +47,16 @@ class Dispatcher {
   struct Consignment;
   using Consignments = std::vector<Consignment>;
 
-  void dispatch(Backlog::Lots::iterator lot, const wire::Span& span, Consignments& unsent);
-  Consignment consign(Backlog::Lots::iterator lot, int holder, const wire::Address& peer, int quorum);
+  // The windows that go ahead of a backlog.
+  struct Present {
+    WindowId from = 0;
+    WindowId lead_in_before = 0;
+    std::int64_t credit_bytes = 0;  // sent of the backlog, less those of the present since its lead-in
+  };
+
+  void dispatch_range(WindowId from, WindowId before, bool goes_ahead);
+  void dispatch(Backlog::Lots::iterator lot, const wire::Span& span, bool goes_ahead, Consignments& unsent);
+  Consignment consign(Backlog::Lots::iterator lot, int holder, const wire::Address& peer, int quorum, bool goes_ahead);
   static void join(Consignment one, Consignments& unsent);
   void send(Consignment consignment);
   void on_put(const Shipment& shipment, const std::optional<wire::Put::Reply>& reply);
@@ -57,6 +71,8 @@ class Dispatcher {
   StreamId stream_ = 0;
   wire::SourceId source_ = 0;
   SliceId open_from_ = 0;
+  std::optional<Present> present_;
+  Nanos in_order_until_ = 0, in_order_for_ = 0;
 };
 
 }  // namespace holdup::client

@@ -223,15 +223,29 @@ wire::Statement Source::fold_into_watermark() {
   return watermark;
 }
 
+bool Source::may_preview(WindowId window) const {
+  const auto is_stalled = [window](const auto& life) { return window_of(life.second.cut_to) <= window; };
+  return registered() && window < window_of(cut_before_) && (!last_ || window < *last_) &&
+         std::ranges::none_of(running_, is_stalled);
+}
+
 std::optional<Blob> Source::preview_window() {
   constexpr WindowId kOverdue = 2, kMostAhead = 8;
   const WindowId window = std::max(next_, previewed_before_);
-  const auto is_stalled = [window](const auto& life) { return window_of(life.second.cut_to) <= window; };
-  if (!registered() || window + kOverdue >= window_of(cut_before_) || (last_ && window >= *last_) ||
-      window >= next_ + kMostAhead || std::ranges::any_of(running_, is_stalled)) {
+  if (window + kOverdue >= window_of(cut_before_) || window >= next_ + kMostAhead || !may_preview(window))
     return std::nullopt;
-  }
   previewed_before_ = window + 1;
+  return preview(window);
+}
+
+std::optional<Blob> Source::preview_present(WindowId from) {
+  const WindowId window = std::max({next_, from, present_previewed_before_});
+  if (unsettled_.contains(window) || !may_preview(window)) return std::nullopt;
+  present_previewed_before_ = window + 1;
+  return preview(window);
+}
+
+Blob Source::preview(WindowId window) const {
   Source ahead = *this;
   while (ahead.next_ < window) ahead.fold_next_window();
   wire::Statement watermark = ahead.fold_into_watermark();
@@ -340,9 +354,10 @@ void Source::move_by(SliceId slices, WindowId sent_before) {
   // A jump back may have left the next window ahead of the clock, and a jump forward makes that up first.
   const WindowId on_time = cut_before_ == 0 ? next_ : std::min(next_, window_of(cut_before_));
   const WindowId moved_next = slices > 0 ? std::max(next_, moved(on_time)) : moved(next_);
-  next_ = any_closed_ || slices_.empty()
-              ? std::max(moved_next, std::min(std::max(next_, previewed_before_), sent_before))
-              : window_of(slices_.begin()->first);
+  next_ =
+      any_closed_ || slices_.empty()
+          ? std::max(moved_next, std::min(std::max({next_, previewed_before_, present_previewed_before_}), sent_before))
+          : window_of(slices_.begin()->first);
   cut_before_ = cut_before_ == 0 ? 0 : cut_before_ + slices;
   if (last_) {
     last_ = std::max(

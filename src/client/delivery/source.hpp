@@ -55,6 +55,8 @@ class Source {
   void skip_window();
   // The provisional watermark of one more window that has long been over, if there is one.
   std::optional<Blob> preview_window();
+  // Likewise of one more window from that one on, whose segments have gone ahead of a backlog and are settled.
+  std::optional<Blob> preview_present(WindowId from);
   // The oldest from `from` on that has a segment on its way.
   std::optional<WindowId> oldest_unsettled(WindowId from) const;
 
@@ -106,6 +108,8 @@ class Source {
   static void limit(Lives& lives);
   void fold_next_window();
   wire::Statement fold_into_watermark();
+  bool may_preview(WindowId window) const;
+  Blob preview(WindowId window) const;
   void give_up(WindowId window);
   bool goodbye_is_due(WindowId open_from) const;
   wire::Statement statement(wire::Statement::Kind kind, WindowId window) const;
@@ -119,7 +123,7 @@ class Source {
   std::map<SliceId, Slice> slices_;  // of the windows that are not closed
   std::uint64_t openings_ = 0;
   WindowId next_;  // to close
-  WindowId previewed_before_ = 0;
+  WindowId previewed_before_ = 0, present_previewed_before_ = 0;
   bool any_closed_ = false;
   SliceId cut_before_ = 0;
   std::optional<WindowId> last_;  // the goodbye's

@@ -63,7 +63,7 @@ wire::Task<std::optional<ledger::Revision>> Ledger::commit(ledger::Transaction t
     co_await wire::sleep(loop_, world_.random.between(kMillisecond, 2 * kWait));
     co_return std::nullopt;
   }
-  const Nanos there = draw_delay() + world_.random.delay(kSyncDelay);
+  const Nanos there = draw_delay() + world_.random.delay(kSyncDelay) + server_.commit_time;
   world_.after(there, apply);
   co_await wire::sleep(loop_, there + draw_delay());
   co_return *result;

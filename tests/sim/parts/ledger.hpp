@@ -23,6 +23,7 @@ class LedgerServer {
   int outages = 0;               // it answers only while this is 0
   std::uint64_t doubt_odds = 0;  // one commit in so many has an unknown outcome, and may be applied seconds later
   std::uint64_t gap_odds = 0;    // one update in so many finds that its watch has skipped revisions
+  Nanos commit_time = 0;         // beyond the usual
   std::multiset<wire::Address> lagging;                             // followers that hear that there is no news
   std::function<Nanos(const ledger::Transaction&)> holds_up;        // for so long, if at all, and leaves it in doubt
   std::function<void(const std::vector<ledger::Write>&)> observer;  // sees each change
