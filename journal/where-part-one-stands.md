@@ -1,6 +1,17 @@
 # Where the bugs of 0.5.0 stand
 
-These figures are of f7a2ee40.
+## Closing the list
+
+At f14ede62 I took part 1 of the list as closed, and let work on speed begin. Each bug in it was fixed, or had stopped saying the false thing with a second reader's agreement, or was only late or vague: see [relaunches](relaunches.md), [all-clears](all-clears-and-doubts.md), [pages](needless-pages.md) and [culprits](wrong-culprits.md). That was a judgement, and these are its weak points.
+
+- 1301's successor that only receives still leaves `complete` true in the JSON, beside `had_ended`. I agree that no event can show it.
+- A paused server in a trace with no vital signs is a confirmed `slow_network` on the right worker, whose text gives both causes (335).
+- A trace that records a wait of 1 ns before each queued message draws a confirmed `slow_link`.
+- A job that is faster in its first seconds has a confirmed finding for 20 steps, which does not page.
+- Nobody else had yet tried other forms of 1302, 1305, 1352, 345 and 812.
+- The same eight traces still miss their grades, on unconfirmed leads or for want of a measurement.
+
+The rest of this file is of f7a2ee40.
 
 ## Recordings
 

@@ -164,9 +164,11 @@ class Run:
 
 
 def failures_of(figures: Json) -> list[str]:
+    events = figures["events"]  # one that was stored is reported, though its acknowledgement may not have arrived
     checks = {
         "reports were out of order": not figures["in_order"],
-        "acknowledged events were not reported": figures["events_reported"] != figures["events"]["acknowledged"],
+        "acknowledged events were not reported": figures["events_reported"] < events["acknowledged"],
+        "events were counted twice": figures["events_reported"] > events["recorded"] - events["dropped"],
         "reports lacked workers that ran": figures["lacking_the_living"],
         "a report was late": figures["close_to_report_s"]["last"] > REPORT_WITHIN_S,
         "too few faults did harm": figures["harmful_faults"] < HARMFUL_SHARE * len(figures["faults"]),

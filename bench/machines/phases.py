@@ -67,10 +67,15 @@ def use_of(records: Records, machine: int, windows: range) -> Json:
 
 
 def phases(records: Records) -> Json:
-    windows = range(int(records.start + SETTLING_S), int(records.start + records.plan.healthy_s) - 1)
+    """It stops at the first window that was shed, as the load is then another."""
+    shed = [line["report"]["window"] for line in records.of_reader("report") if line["report"].get("shed_ms")]
+    windows = range(int(records.start + SETTLING_S), min([int(records.start + records.plan.healthy_s) - 1, *shed]))
+    if len(windows) < SETTLING_S:
+        return {"phases": "the job shed from its start"}
     reports = [line for line in records.of_reader("report") if line["report"]["window"] in windows]
     workers = [use_of(records, machine, windows) for machine in records.workers if machine in records.lines]
     return acknowledgements(records, windows) | {
+        "windows": len(windows),
         "steps": steps(records, windows),
         "read_ms": spread((1000 * line["at"] - line["report"]["end_ms"] for line in reports), 0),
         "peers_use": [use_of(records, machine, windows) for machine in records.peers],

@@ -1,4 +1,5 @@
-// The real job's own account of how it fares, to check a cluster's reports against. It has nothing of holdup's analysis.
+// The real job's own account of how it fares, to check a cluster's reports against. It has nothing of holdup's
+// analysis.
 #pragma once
 
 #include <fstream>
