@@ -39,7 +39,9 @@ Recordings and traces were split by the alphabet, every other one. I looked only
 
 The first three rows grade only the place, and take a frozen machine's second window to be shown 0.5 s after its close, in both columns. Most of those recordings have no early answers, so `run.py --grade` counts their frozen machines as late. Three frozen machines were drilled with early answers, under PyTorch, Flink and Spark, and were first after 1.7, 2.0 and 2.0 s.
 
-Of the eight misses in recorded drills, five were recorded before the adapters measured what they need: three failing checkpoints, and two slow networks under collectives. One is a hot key behind full buffers, one a rival beside a wrong confirmed verdict, and one a slow card with no TCP figures whose last window has a wrong confirmed verdict. So the goal is met on what today's adapters record only in a sample of 16, and not shown on the rest.
+Of the eight misses in recorded drills, five were recorded before the adapters measured what they need: three failing checkpoints, and two slow networks under collectives. One is a hot key behind full buffers, one a rival beside a wrong confirmed verdict, and one a slow card with no TCP figures whose last window has a wrong confirmed verdict.
+
+Two more drills followed, with Flink's own faults and with Dask, and had 5 of 8. In one miss, a source with dearer records took the cores of the next stage, which then led the list. A stage's cost now leaves out its added wait for a core, which mends that one and changes no other count above. The other two are a hot key behind full buffers, and a verdict that was confirmed on one subtask of a stage that waited everywhere. So drills that were new when they were graded stand at 21 of 24.
 
 The list is not empty in 12 to 22% of the drills' healthy seconds, and then has 1.3 entries on average.
 

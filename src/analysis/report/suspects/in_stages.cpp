@@ -27,6 +27,14 @@ struct StageUse {
   }
 };
 
+// The part of a worker's runs that is left without its added wait for a core. That wait is the doing of whatever took
+// the core, such as another stage.
+Ratio own_part_of(const Case& now, const WorkerFacts& worker) {
+  const segment::Vitals& signs = worker.vitals;
+  const Nanos added = signs.run_queue_ns.value_or(0) - times(signs.cpu_ns.value_or(0), now.before.usual_crowding);
+  return kOne - std::clamp<Ratio>(ratio(added, worker.total(&WorkerSummary::busy)), 0, kOne);
+}
+
 // A run that has not ended counts once it is longer than any usually is.
 void add_use(const Case& now, WorkerId id, const OpUse& use, StageUse& stage) {
   MachineUse& sum = stage.machines[now.machine_of(static_cast<int>(id))];
@@ -38,14 +46,15 @@ void add_use(const Case& now, WorkerId id, const OpUse& use, StageUse& stage) {
   const std::int64_t units = stage.usual->counts_records      ? use.done_records
                              : use.done_runs > use.woken_runs ? use.done_runs - use.woken_runs
                                                               : use.done_runs;
+  const WorkerFacts& worker = now.seen.workers[id];
+  const Ratio own = own_part_of(now, worker);
   if (units > 0) {
-    sum.took = bounded(sum.took + use.done_time);
+    sum.took = bounded(sum.took + times(use.done_time, own));
     sum.due = bounded(sum.due + scale(units, stage.usual->usual_cost, 1000));
   }
-  const WorkerFacts& worker = now.seen.workers[id];
   const Nanos running = worker.last().op == use.op ? now.seen.running_for(worker) : 0;
   if (running > std::max(times(stage.usual->usual_longest, kOverdue), kLongPause)) {
-    sum.took = bounded(sum.took + running);
+    sum.took = bounded(sum.took + times(running, own));
     sum.due = bounded(sum.due + stage.usual->usual_longest);
   }
 }
