@@ -56,8 +56,8 @@ std::string host_of(WorkerId worker) { return fmt::format("host-{}", worker / 8)
 
 Recording record(const synth::Settings& settings, synth::Scenario scenario, WindowId end) {
   if (scenario.island_size == 0) scenario.island_size = settings.workers;
-  const auto play = scenario.shape == synth::Shape::training ? record_island<synth::TrainingPlan, synth::TrainingRank>
-                                                             : record_island<synth::Timetable, synth::EventGenerator>;
+  const auto play = is_training(scenario.shape) ? record_island<synth::TrainingPlan, synth::TrainingRank>
+                                                : record_island<synth::Timetable, synth::EventGenerator>;
   Recording recording;
   for (WorkerId first = 0; first < settings.workers; first += scenario.island_size)
     play(settings, scenario, first, end, recording);

@@ -35,11 +35,11 @@ Job draw(std::uint64_t seed, std::uint32_t most_workers) {
   };
   const auto& [shape_name, shape] =
       *std::next(synth::kShapes.begin(), static_cast<int>(random() % synth::kShapes.size()));
-  const bool sparse = shape == synth::Shape::sparse || shape == synth::Shape::training;
+  const bool sparse = shape == synth::Shape::sparse || is_training(shape);
   Job job{.shape = shape_name, .scenario = {.start = window_start(kFirst), .seed = seed, .shape = shape}};
   job.settings.workers = static_cast<std::uint32_t>(between(most_workers / 8.0, most_workers)) * (sparse ? 8 : 1);
   job.settings.rate = sparse ? 5000 : 150'000;
-  job.stretch = shape == synth::Shape::training ? kTrainingStretch : 1;
+  job.stretch = is_training(shape) ? kTrainingStretch : 1;
   const WorkerId worker = random() % job.settings.workers;
   const WorkerId other = (worker + 1 + random() % (job.settings.workers - 1)) % job.settings.workers;
   const auto delay_ms = static_cast<int>(between(2, 200));
@@ -48,7 +48,7 @@ Job draw(std::uint64_t seed, std::uint32_t most_workers) {
                           fmt::format("pause:worker={},for={}ms,every=500ms", worker, 20 + delay_ms),
                           fmt::format("network:worker={},delay={}ms", worker, 1 + delay_ms / 4),
                           fmt::format("link:from={},to={},delay={}ms", worker, other, delay_ms)};
-  const std::size_t kind = random() % (shape == synth::Shape::training ? 3 : faults.size());  // which has no links
+  const std::size_t kind = random() % (is_training(shape) ? 3 : faults.size());  // which has no links
   job.fault = fmt::format("{},at={}ms", faults.at(kind), 1000 * kHealthyWindows * job.stretch + random() % 1000);
   for (const WorkerId end : {worker, kind + 1 == faults.size() ? other : worker})
     job.guilty.insert({nlohmann::json(end), nlohmann::json(process_of(end)), nlohmann::json(host_of(end))});

@@ -95,7 +95,7 @@ Each has a paragraph of its own, so that changes to two of them merge. When you 
 
 **1332.** A job of 16,384 workers has partial reports and undelivered events when a peer is killed. Open.
 
-**1333.** When all of 16,384 ranks meet in each collective, one window's walk takes 2 to 20 s. Open.
+**1333.** When all of 16,384 ranks meet in each collective, one window's walk takes 2 to 20 s. Fixed: [the survey finds the last entry](../last-entries.md).
 
 **1334.** A restarted ledger member read etcd in quadratic time. [Fixed](1334-reading-etcd-in-sections.md), with `LargeEtcd.IsReadWithoutVisitingAllItsKeysForEachPage`.
 

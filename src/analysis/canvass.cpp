@@ -89,7 +89,7 @@ struct Canvass::Impl {
       const std::vector<Probes> probes = surveyor->take(by_part<Totals>(answers));
       step = Topic::probes;
       for (std::size_t part = 0; part < parts; ++part) {
-        if (!probes[part].all.empty() || !probes[part].samples_of.empty()) put(part, probes[part]);
+        if (!probes[part].empty()) put(part, probes[part]);
       }
     } else if (step == Topic::probes) {
       const std::vector<Records<MessageId>> messages = surveyor->take(by_part<Probed>(answers));

@@ -29,12 +29,12 @@ enum class Shape : std::uint8_t {
   shuffle,   // rounds in lock step, each of one send and one receive, so paths hop at every round
   sparse,    // as in Flink, a worker has one operator, and later stages have few events
   training,  // steps of collectives, which training.hpp plays without a timetable
+  sharded,   // the same, but all ranks meet in every collective
 };
-inline const std::map<std::string, Shape> kShapes = {{"stream", Shape::stream},
-                                                     {"busy", Shape::busy},
-                                                     {"shuffle", Shape::shuffle},
-                                                     {"sparse", Shape::sparse},
-                                                     {"training", Shape::training}};
+constexpr bool is_training(Shape shape) { return shape == Shape::training || shape == Shape::sharded; }
+inline const std::map<std::string, Shape> kShapes = {{"stream", Shape::stream},     {"busy", Shape::busy},
+                                                     {"shuffle", Shape::shuffle},   {"sparse", Shape::sparse},
+                                                     {"training", Shape::training}, {"sharded", Shape::sharded}};
 
 // With the Settings, these decide every event, so all parts of a job must be given the same.
 struct Scenario {

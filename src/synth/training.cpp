@@ -12,14 +12,15 @@ constexpr Nanos kUsualStep = kLoadTime + kLayersTime + kGradientTime + kOptimize
 constexpr double kTensorShare = 0.1;  // of a layer, after the group's last rank has entered
 
 constexpr Nanos kTrainingEpoch = 50 * kMillisecond;
+constexpr std::uint32_t kHostRanks = 8;
 constexpr std::uint32_t kKernels = 7;  // runs in a layer
 constexpr double kUsualTokens = 4096;
 
 template <class Measure>
-auto largest_in_group(std::uint32_t group, std::uint32_t ranks, Measure measure) {
-  const std::uint32_t first = group * TrainingPlan::kGroupRanks;
+auto largest_in_group(std::uint32_t group, std::uint32_t group_ranks, std::uint32_t ranks, Measure measure) {
+  const std::uint32_t first = group * group_ranks;
   auto largest = measure(first);
-  for (std::uint32_t rank = first + 1; rank < std::min(first + TrainingPlan::kGroupRanks, ranks); ++rank) {
+  for (std::uint32_t rank = first + 1; rank < std::min(first + group_ranks, ranks); ++rank) {
     largest = std::max(largest, measure(rank));
   }
   return largest;
@@ -32,6 +33,8 @@ TrainingPlan::TrainingPlan(const Settings& settings, const Scenario& scenario, W
       scenario_(scenario),
       first_(first),
       size_(size),
+      group_ranks_(scenario.shape == Shape::sharded ? size : kHostRanks),
+      groups_((size + group_ranks_ - 1) / group_ranks_),
       layers_(settings.rate * kUsualStep / kSecond / (kKernels + 1)),
       step_(scenario.age / kUsualStep),
       last_begin_(scenario.start),
@@ -49,8 +52,9 @@ void TrainingPlan::plan_step() {
   last_begin_ = step_begin_;
   step_begin_ = step_end_;
   Nanos slowest = 0;
-  for (std::uint32_t group = 0; group < groups(); ++group) {
-    slowest = std::max(slowest, layers_ * layer_length(group) + longest_pause(group));
+  for (std::uint32_t group = 0; group < groups_.size(); ++group) {
+    groups_[group] = {Nanos(longest_work(group) + kTensorShare * kLayersTime / layers_), longest_pause(group)};
+    slowest = std::max(slowest, layers_ * groups_[group].layer + groups_[group].pause);
   }
   gradients_synced_ = step_begin_ + kLoadTime + slowest + kGradientTime;
   step_end_ = gradients_synced_ + kOptimizerTime;
@@ -65,11 +69,7 @@ double TrainingPlan::layer_work(std::uint32_t rank) const {
 }
 
 double TrainingPlan::longest_work(std::uint32_t group) const {
-  return largest_in_group(group, size_, [&](std::uint32_t rank) { return layer_work(rank); });
-}
-
-Nanos TrainingPlan::layer_length(std::uint32_t group) const {
-  return Nanos(longest_work(group) + kTensorShare * kLayersTime / layers_);
+  return largest_in_group(group, group_ranks_, size_, [&](std::uint32_t rank) { return layer_work(rank); });
 }
 
 // A pause strikes in the first layer of the step after the one in which it falls due.
@@ -78,13 +78,13 @@ Nanos TrainingPlan::pause(std::uint32_t rank) const {
 }
 
 Nanos TrainingPlan::longest_pause(std::uint32_t group) const {
-  return largest_in_group(group, size_, [&](std::uint32_t rank) { return pause(rank); });
+  return largest_in_group(group, group_ranks_, size_, [&](std::uint32_t rank) { return pause(rank); });
 }
 
 TrainingRank::TrainingRank(const TrainingPlan& plan, WorkerId worker)
     : plan_(plan),
       rank_(worker - plan.first()),
-      group_(rank_ / TrainingPlan::kGroupRanks),
+      group_(rank_ / plan.group_ranks_),
       random_(mix(plan.scenario_.seed, worker)),
       now_(plan.input_end()) {}
 
@@ -99,7 +99,8 @@ std::optional<Nanos> TrainingRank::append_epoch(std::vector<Event>& events) {
 void TrainingRank::begin_step(std::vector<Event>& events) {
   step_ = plan_.step_;
   layer_ = 0;
-  layer_length_ = plan_.layer_length(group_);
+  layer_length_ = plan_.groups_[group_].layer;
+  longest_pause_ = plan_.groups_[group_].pause;
   layer_work_ = plan_.layer_work(rank_);
   tokens_ = kUsualTokens * plan_.settings_.faults.heat(plan_.first() + rank_, now_ - plan_.scenario_.start);
   events.push_back({now_, Event::Kind::run, TrainingPlan::load, 0, tokens_});
@@ -115,19 +116,20 @@ void TrainingRank::play_layer(std::vector<Event>& events) {
     time += Nanos(layer_work_ / kKernels * between(random_(), 0.85, 1));
   }
   meet_group(events, time + (may_pause ? plan_.pause(rank_) : 0));
-  now_ += layer_length_ + (may_pause ? plan_.longest_pause(group_) : 0);
+  now_ += layer_length_ + (may_pause ? longest_pause_ : 0);
   ++layer_;
 }
 
 // Groups are numbered after their first ranks: tensor groups evenly, and those that share gradients oddly.
 void TrainingRank::meet_group(std::vector<Event>& events, Nanos time) {
-  const std::uint32_t number = 2 * (plan_.first() + group_ * TrainingPlan::kGroupRanks);
+  const std::uint32_t number = 2 * (plan_.first() + group_ * plan_.group_ranks_);
   const std::uint64_t round = step_ * (plan_.layers_ + 1) + layer_;
   events.push_back({time, Event::Kind::wait_group, TrainingPlan::tensor_sync, number, round});
 }
 
 void TrainingRank::end_step(std::vector<Event>& events) {
-  const std::uint32_t number = 2 * (plan_.first() + rank_ % TrainingPlan::kGroupRanks) + 1;
+  const std::uint32_t place = plan_.shape() == Shape::sharded ? 0 : rank_ % kHostRanks;
+  const std::uint32_t number = 2 * (plan_.first() + place) + 1;
   events.push_back({now_, Event::Kind::run, TrainingPlan::backward, 0, 0});
   events.push_back({now_ + 10 * kMicrosecond, Event::Kind::wait_group, TrainingPlan::gradient_sync, number, step_});
   events.push_back({plan_.gradients_synced_, Event::Kind::run, TrainingPlan::optimizer, 0, 0});

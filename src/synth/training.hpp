@@ -3,7 +3,7 @@
 // A host's ranks form a tensor group, which meets after every layer. At the end of a step each rank meets the ranks
 // that have its place on the other hosts, and then its tensor group again. So one slow rank delays its host at once,
 // and all others through that host. How long a group takes is a hash of the step and the group, so a thread finds the
-// end of a step without playing the ranks of other threads.
+// end of a step without playing the ranks of other threads. In the sharded shape, all ranks are one group.
 #pragma once
 
 #include <optional>
@@ -19,7 +19,6 @@ class TrainingPlan {
  public:
   enum Phase : std::uint8_t { load, forward, backward, tensor_sync, gradient_sync, optimizer };
   static constexpr std::array kOperators = {"load", "forward", "backward", "tensor_sync", "gradient_sync", "optimizer"};
-  static constexpr std::uint32_t kGroupRanks = 8;
 
   TrainingPlan(const Settings& settings, const Scenario& scenario, WorkerId first, std::uint32_t size);
 
@@ -27,7 +26,7 @@ class TrainingPlan {
 
   WorkerId first() const { return first_; }
   std::uint32_t size() const { return size_; }
-  static Shape shape() { return Shape::training; }
+  Shape shape() const { return scenario_.shape; }
   // The end of the last whole step. The job stops only there.
   Nanos input_end() const { return horizon_ == step_end_ ? step_end_ : step_begin_; }
   // Every event before this time belongs to an epoch that has been worked out.
@@ -40,15 +39,20 @@ class TrainingPlan {
   // The time that a rank computes for in an average layer of this step, and the longest in a group.
   double layer_work(std::uint32_t rank) const;
   double longest_work(std::uint32_t group) const;
-  Nanos layer_length(std::uint32_t group) const;
   Nanos pause(std::uint32_t rank) const;
   Nanos longest_pause(std::uint32_t group) const;
-  std::uint32_t groups() const { return (size_ + kGroupRanks - 1) / kGroupRanks; }
+
+  // A group's times in the present step.
+  struct GroupStep {
+    Nanos layer = 0, pause = 0;
+  };
 
   const Settings& settings_;
   const Scenario& scenario_;
   const WorkerId first_;
   const std::uint32_t size_;
+  const std::uint32_t group_ranks_;
+  std::vector<GroupStep> groups_;
   const std::uint32_t layers_;  // forward and backward, of all micro-batches
   std::uint64_t step_;
   Nanos last_begin_, step_begin_, gradients_synced_ = 0, step_end_, horizon_;
@@ -78,7 +82,7 @@ class TrainingRank {
   Nanos now_;
   std::uint64_t step_ = 0;
   std::uint32_t layer_ = 0;
-  Nanos layer_length_ = 0;
+  Nanos layer_length_ = 0, longest_pause_ = 0;
   double layer_work_ = 0;
   std::uint32_t tokens_ = 0;
   std::uint64_t tokens_trained_ = 0;

@@ -1,9 +1,10 @@
 // A slice that is spread over machines must give the same bytes as one that is whole, to every question of an inquiry.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "analysis/damage.hpp"
 #include "analysis/elastic.hpp"
 #include "analysis/random_job.hpp"
+#include "analysis/slice/last_entries.hpp"
 #include "analysis/slice/question.hpp"
 #include "analysis/split_slice.hpp"
 
@@ -51,6 +52,63 @@ TEST(Split, RandomJobsAnswerAsIfWhole) {
   for (const Topic topic : {Topic::survey, Topic::look_up, Topic::audit, Topic::rehearsal, Topic::walk})
     EXPECT_GT(costs[topic].questions, 100) << static_cast<int>(topic);
   EXPECT_EQ(costs[Topic::audit].pulls, 0);
+}
+
+constexpr WorkerId kManyRanks = 150;
+
+// All meet in every collective, in one of so many groups. The last to enter is `latest(step)`, and as late is the rank
+// after it.
+Script meeting_in(std::uint32_t groups, Nanos step_length, Nanos until, const std::function<WorkerId(int)>& latest,
+                  WorkerId ranks = kManyRanks) {
+  Script script(ranks);
+  for (WorkerId rank = 0; rank < ranks; ++rank) {
+    for (int step = 0; step * step_length < until; ++step) {
+      const bool is_last = rank - latest(step) <= 1;
+      script.run(rank, step * step_length + 1, "layer", 1);
+      script.add(rank, step * step_length + step_length * (is_last ? 90 : 40 + rank % 40) / 100, Kind::wait_group,
+                 step % groups, step);
+    }
+  }
+  return script;
+}
+
+std::map<WorkerId, double> shares_of_runs(const Json& report) {
+  std::map<WorkerId, double> shares;
+  for (const Json& entry : report["path"]) {
+    if (entry["kind"] == "run" && entry["share"] > 0.05) shares[entry["worker"]] = entry["share"];
+  }
+  return shares;
+}
+
+TEST(Split, AWalkThroughALargeGroupPullsOnlyThoseThatEnteredLast) {
+  Script script = meeting_in(1, ms(20), ms(1100), [](int step) { return 17 + step % 3 * 50; });
+  script.add(0, ms(1000) - 1, Kind::output);
+  for (const Matching matching : {Matching::sampled, Matching::full}) {
+    CostsByTopic costs;
+    expect_same_answers(script.cut(1), 4, matching, costs);
+    EXPECT_LT(costs[Topic::rehearsal].pulled_workers + costs[Topic::walk].pulled_workers,
+              kSlicesPerWindow * kManyRanks / 2);
+  }
+  const auto third = testing::DoubleNear(0.3, 0.03);
+  EXPECT_THAT(shares_of_runs(reports(script, 1)[0]),
+              testing::ElementsAre(testing::Pair(17, third), testing::Pair(67, third), testing::Pair(117, third)));
+}
+
+TEST(Split, SoManyCollectivesThatTheSurveyGivesUpLeaveTheSamePath) {
+  constexpr WorkerId kRanks = kMostOfSmallGroup + 1;
+  // In the second job each rank is in more groups than it has marks for.
+  for (const auto& [groups, step] : {std::pair(1U, ms(100) / 9000), std::pair(5000U, ms(100) / 5000)}) {
+    const Script script = meeting_in(
+        groups, step, ms(100), [](int) { return 33; }, kRanks);
+    const std::vector<SealedWindow> windows = script.cut(1);
+    Slice slice(first_slice(kFirstWindow), kRanks, windows[0].slices[0]);
+    const Outline outline = unpack<Survey>(slice.answer(first_question())).outline;
+    EXPECT_EQ(outline.last_entries.size(), groups == 1 ? 0 : groups);
+    EXPECT_EQ(outline.members.size(), groups == 1 ? kRanks : 0);
+    CostsByTopic costs;
+    expect_same_answers(windows, 3, Matching::sampled, costs);
+    EXPECT_THAT(shares_of_runs(reports(script, 1)[0]), testing::ElementsAre(testing::Key(33))) << groups;
+  }
 }
 
 TEST(Split, APartThatReceivesNoMessageStillGivesItsStacks) {

@@ -37,10 +37,10 @@ struct Training {
 };
 
 // Every rank has a plan of its own, as if it were alone on a machine.
-Training train(const std::vector<std::string>& faults) {
+Training train(const std::vector<std::string>& faults, Shape shape = Shape::training) {
   Settings settings{.workers = kRanks, .rate = kRankRate};
   for (const std::string& spec : faults) settings.faults.all.push_back(parse_fault(spec, kRanks));
-  const Scenario scenario{.start = 1'800'000'000 * kSecond, .shape = Shape::training, .age = 0};
+  const Scenario scenario{.start = 1'800'000'000 * kSecond, .shape = shape, .age = 0};
   Training training;
   for (WorkerId rank = 0; rank < kRanks; ++rank) {
     TrainingPlan plan(settings, scenario, 0, kRanks);
@@ -64,6 +64,16 @@ TEST(Training, NobodyLeavesACollectiveBeforeAllItsMembersHaveEntered) {
     const std::size_t tensor_ranks = first == 16 ? 4 : 8, gradient_ranks = first < 4 ? 3 : 2;
     ASSERT_EQ(meeting.members.front(), first);
     ASSERT_EQ(meeting.members.size(), id.first % 2 == 0 ? tensor_ranks : gradient_ranks);
+    ASSERT_LT(meeting.last_entry, meeting.first_exit);
+  }
+}
+
+TEST(Training, InTheShardedShapeAllRanksMeetInEveryCollective) {
+  const Training training =
+      train({"straggler:worker=9,factor=2,at=1s", "pause:worker=3,for=1s,every=3s"}, Shape::sharded);
+  EXPECT_GT(training.meetings.size(), 3 * kRankRate / 8);
+  for (const auto& [id, meeting] : training.meetings) {
+    ASSERT_EQ(meeting.members.size(), kRanks);
     ASSERT_LT(meeting.last_entry, meeting.first_exit);
   }
 }

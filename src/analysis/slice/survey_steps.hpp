@@ -2,7 +2,8 @@
 // machines hold the workers, and give the same survey however the slice is divided into *parts*.
 //
 //   totals  Each worker's summary, and its messages counted by peer.
-//   probes  The receives that have been chosen for matching, and the stacks and keys of the busiest workers.
+//   probes  The receives that have been chosen for matching, the stacks and keys of the busiest workers, and the last
+//           entries into the collectives of large groups.
 //   sends   The sends of those.
 //
 // Every part uses the whole slice's numbering. Lists are in order of worker, and cover only the part's own.
@@ -70,11 +71,14 @@ struct Probe {
 };
 
 struct Probes {
-  Records<Probe> all;            // in order
-  std::int64_t fair_weight = 0;  // how many receives a fair probe stands for
-  Records<WorkerId> samples_of;  // whose stacks and keys are wanted, in any order
+  Records<Probe> all;                   // in order
+  std::int64_t fair_weight = 0;         // how many receives a fair probe stands for
+  Records<WorkerId> samples_of;         // whose stacks and keys are wanted, in any order
+  Records<std::uint32_t> large_groups;  // as in Outline
+  Records<WorkerId> entrants;           // the workers that may be in those
 
-  MSGPACK_DEFINE(all, fair_weight, samples_of)
+  bool empty() const { return all.empty() && samples_of.empty() && entrants.empty(); }
+  MSGPACK_DEFINE(all, fair_weight, samples_of, large_groups, entrants)
 };
 
 struct Receive {
@@ -87,8 +91,9 @@ struct Probed {
   Records<Receive> receives;                              // all from the job's workers
   Records<WorkerId> damaged;                              // whose segments turned out to be malformed
   std::vector<std::pair<WorkerId, std::string>> samples;  // as in a segment
+  Records<LastEntry> last_entries;                        // among its own workers
 
-  MSGPACK_DEFINE(receives, damaged, samples)
+  MSGPACK_DEFINE(receives, damaged, samples, last_entries)
 };
 
 // The question is Records<MessageId>, in order of sender.

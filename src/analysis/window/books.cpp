@@ -103,10 +103,11 @@ Passages::Receiver read_receiver(Timelines& lines, WorkerId to, std::size_t rece
 void read_sends(Timelines& lines, const Books& books, auto take) {
   for (WorkerId from = 0; from < lines.size(); ++from) {
     if (lines.segments(from).empty()) continue;
-    lines.at(from).for_each_send([&](WorkerId to) { return books.covers(to); },
-                                 [&](const Ends& send, Offset offset) {
-                                   take(Passage{from, send.peer, send.label, offset, send.seq});
-                                 });
+    lines.at(from).for_each_to(
+        segment::Kind::send, [&](WorkerId to) { return books.covers(to); },
+        [&](const Ends& send, Offset offset) {
+          take(Passage{from, send.peer, send.label, offset, send.seq});
+        });
     Events::forget_groups();
   }
 }
