@@ -3,7 +3,6 @@
 #include <fmt/chrono.h>
 
 #include "base/error.hpp"
-#include "wire/address.hpp"
 #include "wire/certificates.hpp"
 
 namespace holdup::api {
@@ -19,8 +18,6 @@ CredentialHealth health_of(const wire::Credentials& credentials, const std::stri
   const auto [begins, ends] = wire::validity_of(*secrets);
   if (const std::string trouble = credentials.trouble(); !trouble.empty())
     return {ends, fmt::format("{} is still using its earlier credentials, because {}", address, trouble)};
-  if (!wire::certificate_names(*wire::chain_of(*secrets).front(), wire::endpoint(address).host))
-    return {ends, fmt::format("the certificate of {} does not name its host", address)};
   if (ends - now >= std::min(kLongestNotice, (ends - begins) / kLastPartOfALife)) return {ends};
   return {ends, fmt::format("the certificate of {}, or its authority, {} at {:%F %R} UTC: renew it", address,
                             ends > now ? "expires" : "expired", fmt::gmtime(ends))};

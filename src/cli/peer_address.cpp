@@ -8,7 +8,6 @@
 
 #include "api/client.hpp"
 #include "wire/address.hpp"
-#include "wire/certificates.hpp"
 #include "wire/rpc.hpp"
 #include "wire/runtime.hpp"
 #include "wire/source_protocol.hpp"
@@ -72,14 +71,7 @@ void check_spelling(const wire::Address& address, const std::vector<wire::Addres
 
 void check_peer_address(const wire::Address& address, const std::vector<wire::Address>& founders,
                         const std::optional<wire::Credentials>& credentials) {
-  const std::string host = wire::endpoint(address).host;
-  if (credentials) {
-    wire::check_peer_files(*credentials->now());
-    if (!wire::certificate_names(*wire::chain_of(*credentials->now()).front(), host)) {
-      throw Error(fmt::format("{0} does not name the host {1}: add it with `holdup credentials --renew {1}`",
-                              (credentials->directory() / wire::Secrets::kCertificate).string(), host));
-    }
-  }
+  if (credentials) credentials->require_host(wire::endpoint(address).host);
   if (a_peer_answers_at(address, credentials) || a_founder_still_hears_from(address, founders, credentials)) {
     throw Error(fmt::format("a peer is already running at {}: stop it, or give this one its own --address", address));
   }

@@ -53,11 +53,11 @@ wire::Address move_port(const wire::Address& address, int by) {
 }
 
 // Without credentials etcd is on loopback, where a certificate that nobody trusts keeps browsers out.
-std::vector<std::string> tls_flags(const std::optional<wire::Credentials>& credentials, const EtcdVersion& version) {
-  if (!credentials) return {"--peer-auto-tls"};
-  const auto file = [&](const char* name) { return (credentials->directory() / name).string(); };
-  return {"--peer-client-cert-auth", "--peer-trusted-ca-file=" + file(wire::Secrets::kAuthority),
-          "--peer-cert-file=" + file(wire::Secrets::kCertificate), "--peer-key-file=" + file(wire::Secrets::kKey),
+std::vector<std::string> tls_flags(const MemberSecrets* secrets, const EtcdVersion& version) {
+  if (secrets == nullptr) return {"--peer-auto-tls"};
+  return {"--peer-client-cert-auth", "--peer-trusted-ca-file=" + secrets->path(MemberSecrets::kAuthority),
+          "--peer-cert-file=" + secrets->path(MemberSecrets::kCertificate),
+          "--peer-key-file=" + secrets->path(MemberSecrets::kKey),
           // It would match the caller's IP address against the certificate, which names hosts that may move.
           fmt::format("--{}peer-skip-client-san-verification", version < EtcdVersion{3, 6, 0} ? "experimental-" : "")};
 }
@@ -83,7 +83,9 @@ wire::Address peer_at(const std::string& member_url) {
 void mark_restored(const fs::path& directory) { replace_file(directory / kRestoredMark, ""); }
 
 Member::Member(ServiceOptions options)
-    : options_(std::move(options)), directory_(open_path(make_private(options_.directory), O_DIRECTORY)) {}
+    : options_(std::move(options)),
+      directory_(open_path(make_private(options_.directory), O_DIRECTORY)),
+      secrets_(options_.credentials ? std::make_unique<MemberSecrets>(*options_.credentials) : nullptr) {}
 
 std::string Member::socket() const { return fmt::format("/proc/self/fd/{}/{}", directory_.number(), kSocket); }
 
@@ -172,6 +174,10 @@ void Member::count_log(bool promoted) const {
   check_call(fsync(directory_.number()), "sync " + options_.directory.string());
 }
 
+void Member::follow_credentials() const {
+  if (secrets_) secrets_->follow();
+}
+
 std::unique_ptr<ChildProcess> Member::launch(const std::vector<wire::Address>& members,
                                              std::optional<std::uint64_t> founding) const {
   std::vector<std::string> cluster;
@@ -193,7 +199,7 @@ std::unique_ptr<ChildProcess> Member::launch(const std::vector<wire::Address>& m
       "--snapshot-count=500", "--max-wals=1", fmt::format("--quota-backend-bytes={}", kQuotaBytes),
       fmt::format("--max-request-bytes={}", kMaxTransactionBytes), "--logger=zap", "--log-level=warn"};
   const EtcdVersion version = check_program();  // it may have been replaced since the peer started
-  std::ranges::copy(tls_flags(options_.credentials, version), std::back_inserter(argv));
+  std::ranges::copy(tls_flags(secrets_.get(), version), std::back_inserter(argv));
   if (version < EtcdVersion{3, 8, 0}) argv.emplace_back("--max-snapshots=2");  // 3.8 drops the flag
 
   fs::remove(options_.directory / kSocket);

@@ -2,6 +2,7 @@
 
 #include "ledger/child_process.hpp"
 #include "ledger/etcd_version.hpp"
+#include "ledger/member_secrets.hpp"
 #include "ledger/service.hpp"
 #include "ledger/system.hpp"
 #include "ledger/wal.hpp"
@@ -50,6 +51,8 @@ class Member {
   // A learner's log counts from before it asks to be promoted, and is `unpromoted` until it knows that it has been.
   void count_log(bool promoted) const;
 
+  // Has etcd's next handshakes use the peer's present credentials. It does not block, and is for one thread alone.
+  void follow_credentials() const;
   // Runs etcd on the log that is there. With none, it founds a ledger given a `founding` number, or else joins one.
   std::unique_ptr<ChildProcess> launch(const std::vector<wire::Address>& members,
                                        std::optional<std::uint64_t> founding) const;
@@ -57,6 +60,7 @@ class Member {
  private:
   ServiceOptions options_;
   Descriptor directory_;
+  std::unique_ptr<MemberSecrets> secrets_;  // null without credentials
 };
 
 }  // namespace holdup::ledger

@@ -133,6 +133,7 @@ wire::Task<> Supervisor::keep_supervising() {
     co_await wire::tick(loop_, kStep);
     if (loop_.now() - slept_at > kSecond) excused_at_ = loop_.now();  // it was this process that stood still
     try {
+      member_->follow_credentials();
       if (!*busy_) co_await supervise();
       if (saved_roster_ == roster() || saved_home_ == 0 || roster().ledger != saved_home_) continue;
       const Roster latest = roster();
@@ -369,6 +370,7 @@ wire::Task<> Supervisor::launch(Stage stage, std::vector<wire::Address> members,
                                 std::optional<std::uint64_t> founding) {
   auto start = [members, founding](const Member& member) { return member.launch(members, founding); };
   trusted_ = authorities();
+  member_->follow_credentials();
   distrusting_since_.reset();
   process_ = co_await on_disk(std::move(start));
   stage_ = stage;

@@ -119,6 +119,12 @@ bool certificate_names(X509& certificate, const std::string& host) {
   return has(host) || has(name) || has(std::string(name).replace(0, name.find('.'), 1, '*'));
 }
 
+void check_names_host(const Secrets& secrets, const std::string& host) {
+  if (certificate_names(*chain_of(secrets).front(), host)) return;
+  throw Error(path_of(secrets, Secrets::kCertificate) + " does not name the host " + host +
+              ": add it with `holdup credentials --renew " + host + "`");
+}
+
 std::vector<std::string> hosts_of(X509& certificate) {
   const Owned<GENERAL_NAMES> names(
       static_cast<GENERAL_NAMES*>(X509_get_ext_d2i(&certificate, NID_subject_alt_name, nullptr, nullptr)),

@@ -32,6 +32,7 @@ Validity validity_of(const Secrets& secrets);
 
 // Whether the certificate is good for `host`, by etcd's rule that a wildcard stands for the first label.
 bool certificate_names(X509& certificate, const std::string& host);
+void check_names_host(const Secrets& secrets, const std::string& host);
 // Its host names, wildcards and IP addresses.
 std::vector<std::string> hosts_of(X509& certificate);
 

@@ -7,6 +7,7 @@
 #include <array>
 #include <chrono>
 #include <cstdlib>
+#include <ctime>
 #include <mutex>
 #include <sstream>
 
@@ -77,11 +78,16 @@ Secrets read_secrets(const fs::path& from) {
 }
 
 // Files are changed one at a time, and sometimes wrongly.
-void check_replacement(const Secrets& now, const Secrets& before) {
+void check_replacement(const Secrets& now, const Secrets& before, const std::string& host) {
   authorities_of(now);
   if (before.certificate.empty()) return;
   serving_tls(now);
-  validity_of(now);
+  const auto [begins, ends] = validity_of(now);
+  if (now.certificate == before.certificate) return;
+  const std::string file = now.directory / Secrets::kCertificate;
+  if (ends < std::time(nullptr)) throw Error(file + " has expired");
+  if (begins > std::time(nullptr)) throw Error(file + " is not valid yet");
+  if (!host.empty()) check_names_host(now, host);
 }
 
 }  // namespace
@@ -91,7 +97,7 @@ struct Credentials::State {
   std::shared_ptr<const Secrets> secrets;
   Steady::time_point due_at = Steady::time_point::max();
   bool is_being_read = false;
-  std::string trouble;
+  std::string trouble, host;
   std::mutex mutex;
 };
 
@@ -123,11 +129,12 @@ void Credentials::refresh() const {
   std::unique_lock lock(state_->mutex);
   if (std::exchange(state_->is_being_read, true)) return;
   std::shared_ptr<const Secrets> secrets = state_->secrets;
+  const std::string host = state_->host;
   lock.unlock();
   std::string trouble;
   try {
     if (Secrets found = read_secrets(state_->directory); found != *secrets) {
-      check_replacement(found, *secrets);
+      check_replacement(found, *secrets, host);
       secrets = std::make_shared<const Secrets>(std::move(found));
     }
   } catch (const Error& error) {
@@ -138,6 +145,13 @@ void Credentials::refresh() const {
   state_->trouble = std::move(trouble);
   state_->due_at = Steady::now() + kReadAgainAfter;
   state_->is_being_read = false;
+}
+
+void Credentials::require_host(const std::string& host) const {
+  check_peer_files(*now());
+  check_names_host(*now(), host);
+  const std::scoped_lock lock(state_->mutex);
+  state_->host = host;
 }
 
 std::string Credentials::trouble() const {

@@ -37,6 +37,8 @@ class Credentials {
   // them again first. So a thread that must not wait for a disk relies on another to call `refresh` more often.
   std::shared_ptr<const Secrets> now() const;
   void refresh() const;
+  // Throws Error unless these are a peer's, with a certificate that names the host. Later readings must name it too.
+  void require_host(const std::string& host) const;
   // Why the files cannot be used as they are, so that an earlier reading stands; or nothing.
   std::string trouble() const;
   const std::filesystem::path& directory() const;

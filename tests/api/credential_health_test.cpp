@@ -7,7 +7,7 @@
 namespace holdup::api {
 namespace {
 
-TEST(CredentialHealth, AnExpiryIsToldThirtyDaysAheadAndSoIsAHostThatIsNotNamed) {
+TEST(CredentialHealth, AnExpiryIsToldThirtyDaysAhead) {
   using testing::HasSubstr;
   constexpr std::time_t kDay = 24 * 60 * 60;
   const wire::CredentialFiles files = wire::issue_credentials({"a.example"});
@@ -17,7 +17,6 @@ TEST(CredentialHealth, AnExpiryIsToldThirtyDaysAheadAndSoIsAHostThatIsNotNamed) 
   EXPECT_EQ(health_of(credentials, "a.example:1", ends - 31 * kDay).problem, "");
   EXPECT_THAT(health_of(credentials, "a.example:1", ends - 29 * kDay).problem, HasSubstr("expires at"));
   EXPECT_THAT(health_of(credentials, "a.example:1", ends + 1).problem, HasSubstr("expired at"));
-  EXPECT_THAT(health_of(credentials, "b.example:1", now).problem, HasSubstr("does not name its host"));
 }
 
 }  // namespace

@@ -1,7 +1,9 @@
 """Credentials are renewed and replaced under running jobs, and nothing restarts."""
 
+import os
 import re
 import shutil
+import signal
 import ssl
 import subprocess
 import sys
@@ -9,7 +11,7 @@ import time
 from pathlib import Path
 
 from endings import started, state_of
-from local_cluster import BINARY, Cluster, Peer, free_ports, make_credentials, wait_for
+from local_cluster import BINARY, Cluster, Peer, descendants, free_ports, make_credentials, wait_for
 from test_python_harmless import FROM_CHECKOUT
 
 JOB = """
@@ -139,6 +141,37 @@ def test_a_firms_certificate_is_renewed_in_place_and_a_broken_one_is_named(tmp_p
         await_healthy(cluster)
     for arguments in (["--renew"], ["--rotate", "all"]):
         assert "from your own authority" in credentials(keys, *arguments).stderr
+
+
+def test_etcd_starts_again_with_the_earlier_files_while_the_new_ones_are_broken(tmp_path: Path) -> None:
+    keys = make_credentials(tmp_path / "keys")
+    with Cluster(tmp_path / "cluster", credentials=keys) as cluster:
+        await_healthy(cluster)
+        (keys / "peer/peer.key").write_text("half a key")
+        peer = cluster.peers[0]
+        assert peer.pid
+        (member,) = set(descendants(peer.pid)) - {peer.pid}
+        os.kill(member, signal.SIGKILL)
+        wait_for(lambda: logged(peer, "rejoining as a learner"), "the member to start again")
+        await_healthy(cluster)
+
+
+def test_a_certificate_that_callers_would_refuse_does_not_replace_a_good_one(tmp_path: Path) -> None:
+    keys = make_credentials(tmp_path / "keys")
+    good = (keys / "peer/peer.pem").read_text()
+
+    def openssl(arguments: str) -> None:
+        subprocess.run(["openssl", *arguments.split()], cwd=keys, check=True, capture_output=True)
+
+    openssl("req -new -key peer/peer.key -subj /CN=peer -out request")
+    sign = "x509 -req -in request -extfile names -CA authority/ca.pem -CAkey authority/ca.key -out peer/peer.pem"
+    with Cluster(tmp_path / "cluster", credentials=keys) as cluster:
+        for days, host, reason in ((-1, "127.0.0.1", "has expired"), (1, "127.0.0.2", "does not name the host")):
+            (keys / "names").write_text(f"subjectAltName=IP:{host}")
+            openssl(f"{sign} -days {days}")
+            wait_for(lambda: logged(cluster.peers[0], reason), "the peer to refuse it")
+            assert served_certificate(cluster.peers[0]) == good
+            wait_for(lambda: reason in " ".join(cluster.run("status").stdout.split()), "the status to say why")
 
 
 def test_a_rotation_is_finished_before_anything_else(tmp_path: Path) -> None:
