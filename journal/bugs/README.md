@@ -123,6 +123,22 @@ Each has a paragraph of its own, so that changes to two of them merge. When you 
 
 **336, 341, 346** no longer confirm or say anything false, by `accuracy_open_336_*`, `HeldWork.ADriversFirstPause*` and `WrongKind.TheFirstTasksOfANewStageAreNotSlow`. What is left of them, and **335, 337, 339, 342, 519, 977 and 1040,** is [only late or vague](../wrong-culprits.md#sorting-the-list), and open.
 
+## Found by an independent check of 0.6.0
+
+[The check](../independent-check-of-objectives-and-credentials.md) has their stories.
+
+**1400.** etcd read the user's credentials itself, so a file that the peer refused stopped the ledger at its next reconnection. Fixed, with `test_etcd_starts_again_with_the_earlier_files_*`.
+
+**1401.** A certificate that had expired, or did not name the host, replaced a good one. Fixed, with `test_a_certificate_that_callers_would_refuse_*`.
+
+**1402.** A launch with a default name is displaced for good if it is paused or cut off as an unrelated one begins. Open: `test_a_paused_launch_is_not_displaced_*`.
+
+**1403.** A relaunch gets a new form of its default name if a process of the crashed launch outlives its start by 2 s. Open: `test_a_relaunch_keeps_its_name_beside_a_leftover_process`.
+
+**1404.** An elastic job with no `run` and no coordinator forgets a cut-off process a minute after all its others restart together. That is the manual's rule, which `Roster.AJobWithNoRunIsLaunchedAnewBy*` holds, so it is a stated limit.
+
+**1405.** An orderly restart of all peers, as in an upgrade, refuses up to 2 s of every job's events, and two reports are partial. Open, and a stated limit.
+
 ## The bugs of 2a8abeb7
 
 These are fixed, each as the file with its number says. Bugs from 700 on were found in the work since 2a8abeb7, and 780, 784, 801, 806, 813, 815 to 819, 821, 824 to 826, 1001, 1011, 1016, five of 1020 to 1029, 1060 to 1065, 1120, 1182, 1191, 1192, 1194, 1240, 1241, 1243, 1244, 1263 and 1264 were caused by it. So were some of 1100 to 1112, whose file says which.

@@ -21,6 +21,13 @@ while True:
     worker.output()
     time.sleep(0.01)
 """
+RANK = """
+import holdup, sys, time
+worker = holdup.Job("train", 2, run=sys.argv[1], program="/a").worker(int(sys.argv[2]), sys.argv[1])
+while True:
+    worker.output()
+    time.sleep(0.01)
+"""
 TRAINER = """
 import time, torch, torch.distributed as dist
 dist.init_process_group("gloo")
@@ -68,6 +75,33 @@ def test_the_launcher_tells_of_a_failure_under_the_name_that_the_cluster_gave(cl
             await_worker(cluster, "train~2", "b")
             second.send_signal(signal.SIGUSR1)  # which it does not handle
             assert alert_for(cluster, "train~2") == "page"
+
+
+def names_of_jobs_with(cluster: Cluster, worker: str) -> list[str]:
+    jobs = [job["job"] for job in cluster.peers[0].get("/api/v1/jobs").json()["jobs"]]
+    return [job for job in jobs for report in cluster.reports(job) if report["workers"][0].get("name") == worker]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a launch that is not heard is taken to have ended")
+def test_a_paused_launch_is_not_displaced_by_an_unrelated_one(cluster: Cluster) -> None:
+    with launched(cluster, "/a", "a", []) as first:
+        await_worker(cluster, "train", "a")
+        first.send_signal(signal.SIGSTOP)
+        cluster.wait_for_report("train", lambda report: report["events"] == 0)
+        with launched(cluster, "/b", "b", []):
+            assert wait_for(lambda: names_of_jobs_with(cluster, "b"), "the second's report")[0] == "train~2"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one process that is heard keeps its launch's name")
+def test_a_relaunch_keeps_its_name_beside_a_leftover_process(cluster: Cluster) -> None:
+    def rank(run: str, number: int) -> contextlib.AbstractContextManager[subprocess.Popen[str]]:
+        return started([sys.executable, "-c", RANK, run, str(number)], cluster.environment | FROM_CHECKOUT)
+
+    with rank("old", 0) as crashing, rank("old", 1):
+        await_worker(cluster, "train", "old")
+        crashing.kill()
+        with rank("new", 0), rank("new", 1):
+            assert wait_for(lambda: names_of_jobs_with(cluster, "new"), "the relaunch's report")[0] == "train"
 
 
 @pytest.mark.xdist_group("torch")
