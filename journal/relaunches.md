@@ -95,3 +95,10 @@ These ran once each on real processes, at the commit that split the audit.
 ## Size
 
 I found no inference that could go without losing a case that a test holds. This work added about 140 lines to the assembler, so the goal of 1,500 fewer is further off than before.
+
+## What the gate's seeds found afterwards
+
+Admission gave every seed a new story, and two of the gate's then broke the third promise.
+
+- **A process that said hello after it was outlived still left with its launch** (`sim_two_coordinators`). Only a watermark counted as a return, though a hello shows just as well that it runs. Now either does.
+- **An adoption that was known in hindsight undid an earlier dismissal** (`--reused 23`, `Coordinated.NorOneThatWasLostUnheardBeforeThatAdoption`). The vouch then seemed to begin with the adoption, so the window in which its process may have run did not list it. Such an adoption now waits for its own window.

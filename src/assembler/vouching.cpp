@@ -64,6 +64,11 @@ Vouching::Vouching(const cluster::Run& run, cluster::Vouches known, const cluste
     }
   }
   for (const wire::Vouch& vouch : turnout.hindsight.vouches) {
+    // An adoption that is yet to come must not undo the dismissal of a process that this window may lack.
+    if (vouch.adopted && vouch.began >= close_) {
+      const auto [first, last] = known.equal_range(vouch.first);
+      if (std::any_of(first, last, [](const auto& each) { return each.second.vouch.has_left(); })) continue;
+    }
     const std::size_t before = known.size();
     if (const Vouched& each = learn(known, vouch, start_); known.size() > before) only_later.insert(&each);
   }

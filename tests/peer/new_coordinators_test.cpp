@@ -98,6 +98,19 @@ TEST_F(Coordinated, ALaterAdoptionDoesNotUnlistItMeanwhile) {
   for (int window = 1; window <= 8; ++window) EXPECT_TRUE(report(window).lists(20)) << window;
 }
 
+TEST_F(Coordinated, NorOneThatWasLostUnheardBeforeThatAdoption) {
+  at(1.2);
+  cut_off(executor);  // so that the window is sealed late, when the adoption is known
+  driver.vouch(20, 10);
+  at(1.5);
+  driver.dismiss(20, Dismissal::lost);
+  at(2.1);
+  driver.finish();
+  at(2.5);
+  take_over().vouch(20, 10, true);
+  EXPECT_TRUE(report(1).lists(20));
+}
+
 TEST_F(Coordinated, AProcessMayFinishAfterOneCoordinatorClosedAndTheNextCrashed) {
   Source* last = &driver;
   for (const double time : {1.5, 4.5}) {

@@ -14,6 +14,7 @@ namespace {
 // Whether they are in the run or absent from it.
 std::vector<std::pair<SourceId, Source*>> sources_of(RollCall& call, Run& run) {
   std::vector<std::pair<SourceId, Source*>> all;
+  all.reserve(run.sources.size());
   for (auto& [id, known] : run.sources) all.emplace_back(id, &known);
   const auto absent = std::ranges::find(call.result.table.absent, run.launch, &Run::launch);
   if (absent == call.result.table.absent.end()) return all;
@@ -71,7 +72,9 @@ void restore_member(Run& run, SourceId id, Source& known) {
 bool note_returns(RollCall& call, Run& run) {
   std::set<WindowId> returned;
   for (auto& [id, known] : run.sources) {
-    if (!call.showings.at(id).closed || (!known.superseded && known.outlived_in == 0)) continue;
+    const Showing& showing = call.showings.at(id);
+    const bool has_greeted = known.outlived_in != 0 && showing.spoke && !showing.stopped && !showing.departs;
+    if ((!showing.closed && !has_greeted) || (!known.superseded && known.outlived_in == 0)) continue;
     returned.insert(std::exchange(known.outlived_in, 0));
   }
   if (returned.empty()) return false;
