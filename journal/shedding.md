@@ -84,3 +84,7 @@ those came in one burst with later ones.
 
 **The small job's goal is missed.** It loses nothing, but shares the peers' event loops and the link. Those are full until
 shedding begins, and again whenever a slice too many has come back. Meeting it needs priority for small jobs at intake.
+
+## A second step for the first one's queue
+
+Admission shifted the simulation's timing, and `Overload.ByAnElasticJob*` then analysed 49% of its slices against a bound of 50%. Its trace showed a real waste. The job had stepped back from seven slices to five, which fit, and five windows later the rest of that same queue wavered upward by 0.3 s, so it stepped to three. A short queue's growth now counts only ten windows after the last step. A long queue counts as before.

@@ -123,8 +123,10 @@ wire::Shed Pace::next(wire::Shed shed, WindowId window, bool may_pay) const {
                                                   : kept;
   const Nanos most_lost =
       std::clamp(grown_ ? 0 : backlog_, full_ ? kMostLostGroundIfFull : kMostLostGround, kMostLostGroundInBacklog);
-  // A short queue costs no answer its time, so it is left to drain unless it grows.
-  const bool queue_harms = delay_ > kLongDelay / 2 ? fall() < kDraining : delay_ > 2 * kQueueing && fall() < -kDraining;
+  // A short queue costs no answer its time, so it is left to drain unless it grows. What is left of the one that caused
+  // the last step rises and falls by itself.
+  const bool grows = delay_ > 2 * kQueueing && fall() < -kDraining && window - shed.raised >= kWaryWindows;
+  const bool queue_harms = delay_ > kLongDelay / 2 ? fall() < kDraining : grows;
   const bool worsens = (lost_ >= most_lost && (begun || lasting_)) || (queued && queue_harms);
   // Steps below the usual are mostly for the backlog, and say little of what fits.
   const int too_few = !begun ? kLikelyTooFew : kept > kUsualKept ? shed.slices : shed.too_few;
