@@ -1,7 +1,7 @@
 // What the page is looking at. It all lives in the address's fragment, so any view can be linked to.
 
 const SETTLE_MS = 200;
-let fragment = location.hash;
+let fragment = location.hash, settled = fragment;
 let settling, onMove, jobShown;
 
 export function place() {
@@ -47,9 +47,11 @@ export const linkToJob = job => link(only({job, at: undefined, until: undefined}
 
 // Back undoes a move, or a whole search and not each letter of it.
 function settle() {
+  if (location.hash !== settled) return;  // a link was followed, and its event has yet to come
   const isSearch = [location.hash, fragment].every(one => new URLSearchParams(one.slice(1)).has("find"));
   if (isSearch || fragment.slice(1) === location.hash.slice(1)) history.replaceState(null, "", fragment);
   else history.pushState(null, "", fragment);
+  settled = location.hash;
 }
 
 // Moves at once, and changes the address once the moves settle: browsers ignore a flood of changes, as from scrubbing.
@@ -65,7 +67,7 @@ export function watchPlace(onGo, onLink) {
   onMove = onGo;
   addEventListener("hashchange", () => {
     clearTimeout(settling);
-    fragment = location.hash;
+    fragment = settled = location.hash;
     onLink();
   });
 }
