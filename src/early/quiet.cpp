@@ -6,6 +6,7 @@ namespace holdup::early {
 
 wire::Task<std::vector<WorkerId>> find_quiet(cluster::Context& context, const Draft& draft) {
   std::vector<wire::SourceId> late;
+  late.reserve(draft.late_sources.size());
   for (const auto& [source, workers] : draft.late_sources) late.push_back(source);
   const Heard heard = co_await ask_who_is_heard(context, std::move(late));
 

@@ -108,7 +108,9 @@ TEST(JobsProtocol, SpansKeepTheirFieldsAndPlaceJobsAsBefore) {
 }
 
 TEST(JobsProtocol, FieldsOfALaterPeerArePassedOver) {
-  const auto reply = unpack<Hello::Reply>(pack(tuple(0, 3, 4, "", false, "new", tuple(1, 2))));
+  std::string later = pack(Hello::Reply{HelloStatus::filed, 3, 4}) + pack("new") + pack(tuple(1, 2));
+  later[0] += 2;  // a short array's length is in its first byte
+  const auto reply = unpack<Hello::Reply>(later);
   EXPECT_EQ(tuple(reply.status, reply.stream, reply.window), tuple(HelloStatus::filed, 3, 4));
 }
 

@@ -5,7 +5,7 @@
 namespace holdup::analysis {
 namespace {
 
-std::uint64_t subject_of(const Case& now, const Finding& finding) {
+std::uint64_t clue_subject(const Case& now, const Finding& finding) {
   Culprit culprit = finding.culprit;
   if (culprit.worker != kNobody) culprit.worker = static_cast<int>(now.seen.number(culprit.worker));
   return hash(pack(culprit) + finding.op);
@@ -20,7 +20,7 @@ void give_clues(const Case& now, Finding& finding, SamplePast& earlier) {
 
 void find_clues(const Case& now, Verdict& verdict) {
   SamplePast& past = verdict.next.samples;
-  const std::uint64_t subject = verdict.findings.empty() ? 0 : subject_of(now, verdict.findings.front());
+  const std::uint64_t subject = verdict.findings.empty() ? 0 : clue_subject(now, verdict.findings.front());
   if (subject != past.subject) past = {.usual = std::move(past.usual), .subject = subject};
   for (Finding& finding : verdict.findings) {
     SamplePast none;
