@@ -1,0 +1,69 @@
+# The second first contact with Flink
+
+Six new programs were drilled against one build, f14ede62. Their author had read the manual, the drills' page and the drills' own code, and neither the analysis nor the journal's entries about it. Nothing was fixed before this was written. The answers are model-labelled.
+
+Each run had four reserved cores of a virtual machine whose other cores were saturated with builds and tests. Before the drills, five of the programs ran in one JVM without holdup, to check them and to choose rates. There were no other trial runs.
+
+| program | Flink | what it does | load |
+|---|---|---|---|
+| `logs` | 2.2.0 | Broadcast rules, a side output, unaligned checkpoints | flat out |
+| `pages` | 2.2.0 | Three even stages, large records, deduplication with a time to live | flat out |
+| `stock` | 1.20.1 | XML, running sums, batched upserts into PostgreSQL; `backlog=30000` | waves |
+| `couriers` | 2.2.0 | Polygons, timers, batches to Redis, two slots a machine; `latency=3s` | paced |
+| `logins` | 1.20.1 | CEP on RocksDB, buffer debloating, two slots a machine | flat out |
+| `invoices` | 1.20.1 | SQL deduplication and a temporal join, incremental RocksDB | backlog |
+
+```sh
+bench/drills/run.py --seed 8101 --programs logs --count 6
+bench/drills/run.py --seed 8102 --programs pages --count 5
+bench/drills/run.py --seed 8103 --programs stock --faults frozen lock failing-checkpoints longer-messages slow-database slow-card
+bench/drills/run.py --seed 8103 --programs couriers --faults more-input quota hot-key slow-database rival pauses
+bench/drills/run.py --seed 8103 --programs logins --faults pauses lost-packets hot-key more-failures quota
+bench/drills/run.py --seed 8103 --programs invoices --faults less-input rival quota hot-key slow-card lost-packets
+bench/drills/run.py --seed 8104 --programs logs --faults poison-lines lost-packets frozen --lasting 0
+```
+
+The faults of the last five runs were chosen before those runs, because a random draw had left out every hot key.
+
+## The result
+
+These are the grader's figures for the first five runs, unchanged. The last two were still running.
+
+| mark | result | goal |
+|---|---|---|
+| named rightly and for good in 10 s | **19 of 22** | 97% |
+| the first suspect is right for good in 3 s | **19 of 22** | 95% |
+| lasting faults that are confirmed and page | **3 of 4** | 95% |
+| wrong restarts; pages for a healthy job; all-clears for a harmed one | 0 s; 0; 0 s | none |
+| healthy seconds | 811 | 7,200 |
+| with a confirmed finding | **1.4%** | under 0.5% |
+| with a lead or `unknown` | 2.5% | under 5% |
+| `gain` is given | 16 of 18 | 80% |
+| its error at the median and the 90th percentile | 4.4% and 14.2% | 5% and 15% |
+
+## Each miss
+
+Times are seconds from a run's first window.
+
+| run and fault | mark | what happened |
+|---|---|---|
+| `logins`, `quota` | named, suspected | It was right for 73 of 74 s. At 293 it was a confirmed `slow_link` between the two healthy machines, for a round trip of 4.3 ms against 1.1 ms (1430). |
+| `logins`, `hot-key` | named, suspected | It was `skew` on the right subtask for 17 of 19 s. The first and last were `slow_link`, for round trips of 2 to 5 ms (1430). |
+| `stock`, `lock` | named | **The description's answer was too strict.** It allowed only `slow_dependency`. The verdict was `slow_operator` with the cause `blocked`, and gave the line of the upsert and PostgreSQL's address, from its first second. The manual promises just that of a blocking call, and `slow-database` accepts it. The description now does too, and the recording keeps the miss. |
+| `stock`, `slow-card` | suspected, gain | The first suspect was always right, but reports shared the card of 1 Mbit/s. Small records filled Flink's buffers and not the sources' backlog, so health stayed `fine` and the verdict a lead for 15 s, while the job fell 60,000 records behind (1433). |
+| `stock`, `slow-database` | paged | The objective's clock reached 60 one second after the fault of 75 s had ended. The first 50,000 late records were in Flink's buffers, so the sources' backlog passed the limit only after 17 s. That is as the manual says. |
+| `logins`, healthy | confirmed for 7 s | In its first 20 s, "the network of machine1 is slow", for 4.2 ms "against 608 µs before and 5.4 ms between other hosts" (1430). |
+| `stock`, healthy | confirmed for 4 s | In its first 10 s, "the job is falling behind its input". That was true while the JVM was cold, but the drills count a warm-up as healthy. |
+
+## Wrong answers that the grader does not count
+
+Every second of every run was read beside the job's own counts. The grader's losses agree with those counts. It grades nothing between a fault's end and the recovery, and that is where most false sentences were.
+
+- **1430.** In `logs` at 98 and 99, as a rival left machine1, a confirmed "the network of machine3 is slow", for a round trip of 1.0 ms against 0.4 ms. In `couriers`, leads of the same kind at 223, 290 to 294 and 394 to 395, and in `logins` at 188. All were on busy cores, with no fault in the network.
+- **1431.** In `stock` at 402 to 407, "the job is falling behind its input: its backlog grows by 13049 records a second, while it reads 1898". It read 18,000, and the same reports' `backlog` fell by 12,000 a second. At 193 the same sentence was confirmed while the backlog fell.
+- **1432.** In `stock` at 108 to 111, "the job is flat out, and its throughput has fallen by degrees to 63% of what it was". It was working off a backlog, at 1.7 to 2 times its usual rate.
+- **1313, which is known.** In `pages` at 98 and `logins` at 99, a restart was advised for a whole second after the pauses had ended.
+- In `stock` at 240 and 241, a frozen TaskManager's verdict lost its confirmation and its advice for 2 s.
+- A frozen TaskManager's sentence names one of its tasks, and not the process or the host.
+
+Four faults of `couriers` cost 5 to 19%, so they are not graded. All four were named rightly, apart from that one second at 223. Its pauses did not breach `latency=3s`, and the alert's clock stayed at 0, as it should.
