@@ -50,14 +50,14 @@ Times are seconds from a run's first window.
 | `logins`, `quota` | named, suspected | It was right for 73 of 74 s. At 293 it was a confirmed `slow_link` between the two healthy machines, for a round trip of 4.3 ms against 1.1 ms (1430). |
 | `logins`, `hot-key` | named, suspected | It was `skew` on the right subtask for 17 of 19 s. The first and last were `slow_link`, for round trips of 2 to 5 ms (1430). |
 | `stock`, `lock` | named | **The description's answer was too strict.** It allowed only `slow_dependency`. The verdict was `slow_operator` with the cause `blocked`, and gave the line of the upsert and PostgreSQL's address, from its first second. The manual promises just that of a blocking call, and `slow-database` accepts it. The description now does too, and the recording keeps the miss. |
-| `stock`, `slow-card` | suspected, gain | The first suspect was always right, but reports shared the card of 1 Mbit/s. Small records filled Flink's buffers and not the sources' backlog, so health stayed `fine` and the verdict a lead for 15 s, while the job fell 60,000 records behind (1433). |
+| `stock`, `slow-card` | suspected, gain | Every report's first suspect was right, but one early answer, at 87, put first a round trip of 1.9 ms between the healthy machines (1430). Small records filled Flink's buffers and not the sources' backlog, so health stayed `fine` and the verdict a lead for 15 s, while the job fell 60,000 records behind (1433). |
 | `stock`, `slow-database` | paged | The objective's clock reached 60 one second after the fault of 75 s had ended. The first 50,000 late records were in Flink's buffers, so the sources' backlog passed the limit only after 17 s. That is as the manual says. |
 | `logins`, healthy | confirmed for 7 s | In its first 20 s, "the network of machine1 is slow", for 4.2 ms "against 608 µs before and 5.4 ms between other hosts" (1430). |
 | `stock`, healthy | confirmed for 4 s | In its first 10 s, "the job is falling behind its input". That was true while the JVM was cold, but the drills count a warm-up as healthy. |
 
 ## Wrong answers that the grader does not count
 
-Every second of every run was read beside the job's own counts. The grader's losses agree with those counts. It grades nothing between a fault's end and the recovery, and that is where most false sentences were.
+Every run's verdicts were read, span by span, beside the job's own counts. The grader's losses agree with those counts. It grades nothing between a fault's end and the recovery, and that is where most false sentences were.
 
 - **1430.** In `logs` at 98 and 99, as a rival left machine1, a confirmed "the network of machine3 is slow", for a round trip of 1.0 ms against 0.4 ms. In `couriers`, leads of the same kind at 223, 290 to 294 and 394 to 395, and in `logins` at 188. All were on busy cores, with no fault in the network.
 - **1431.** In `stock` at 402 to 407, "the job is falling behind its input: its backlog grows by 13049 records a second, while it reads 1898". It read 18,000, and the same reports' `backlog` fell by 12,000 a second. At 193 the same sentence was confirmed while the backlog fell.

@@ -139,6 +139,14 @@ Each has a paragraph of its own, so that changes to two of them merge. When you 
 
 **1405.** An orderly restart of all peers, as in an upgrade, refuses up to 2 s of every job's events, and two reports are partial. Open, and a stated limit.
 
+**1430.** In a Flink job on busy cores, TCP round trips of 1 to 5 ms are called a slow network or link, at times confirmed, while the job is healthy or has another fault. [The drills](../first-contact-flink-2.md) found this and the next three. Open.
+
+**1431.** For some seconds after a fault, a stream whose backlog shrinks is said to be falling behind, with figures that it never had. Open.
+
+**1432.** A stream that works off a backlog is said to be flat out, with a throughput that has fallen by degrees. Open.
+
+**1433.** While small records pile up in Flink's buffers behind a slow card, health is `fine` and the right verdict is only a lead, for 15 s. Open.
+
 ## The bugs of 2a8abeb7
 
 These are fixed, each as the file with its number says. Bugs from 700 on were found in the work since 2a8abeb7, and 780, 784, 801, 806, 813, 815 to 819, 821, 824 to 826, 1001, 1011, 1016, five of 1020 to 1029, 1060 to 1065, 1120, 1182, 1191, 1192, 1194, 1240, 1241, 1243, 1244, 1263 and 1264 were caused by it. So were some of 1100 to 1112, whose file says which.
