@@ -17,7 +17,21 @@ I had not read the judge, the adapters' code or the journal's entries about them
 
 ## Result
 
-RESULT
+There were 32 injections. Six cost less than a fifth, so 26 were owed an answer. Seven of those were in the network, and five of the seven were named in time.
+
+| | result | goal | |
+|---|---|---|---|
+| named rightly and for good in 10 s | 23 of 26 | 97% | missed |
+| the first suspect is right and stays so, in 3 s | 24 of 26 | 95% | missed |
+| lasting faults that are confirmed and page | 3 of 4 | 95% | missed as graded; the fourth rightly followed its objective |
+| advice to restart a healthy machine | 0 s | none | met |
+| pages for a healthy job | 0 | none | met, but few healthy spells were long enough to page |
+| all-clears for a harmed job | 1 s | none | missed |
+| of 895 healthy seconds, with a confirmed finding | 0 | under 0.5% | met |
+| of those seconds, with a lead or `unknown` | 0.7% | under 5% | met |
+| a gain is given | 22 of 24 | 80% | met |
+| the gain's error at the median | 5.3% | 5% | missed |
+| the gain's error at the 90th percentile | 11.7% | 15% | met |
 
 ## By fault
 
@@ -47,20 +61,23 @@ A star marks a lasting fault, and bold marks a miss.
 | | lost-packets* | 80% | 4.7 s | 0.7 s | 5.27, 5.46 |
 | `forecasts` | slow-card | 41% | **10.4 s** | **9.3 s** | 1.66, 1.88 |
 | | dearer-model | 28% | 6.7 s | 2.7 s | 1.33, 1.43 |
-PARCELS
+| `parcels` | slow-card | 69% | 2.9 s | 2.0 s | 3.37, 3.25 |
+| | slow-database | 66% | 5.2 s | 1.2 s | 3.05, 2.85 |
+| | pauses | 59% | 2.9 s | 1.0 s | 2.26, 2.59 |
+| | rival*, with **no page** | 57% | 2.4 s | 0.4 s | 2.32, 2.18 |
 
 ## The misses
 
 - **`encoder`, a slow card on machine3 (1450).** For 18 s it said "The network of machine2 is slow", and advised checking that card. Machine2 is the middle stage, and the only machine that machine3 talks to. It stayed a lead, so a loss of 76% was never confirmed.
 - **`speech`, longer clips on rank 0 (1451).** It confirmed `slow_worker` where `skew` is right: "its backward takes 2.6x longer per record than the other 2". The rank was right, and so was the advice to look at its input and not to restart. The input's shape is (batch, bins, frames), and the adapter's page admits that such input has the same records however long it is.
 - **`forecasts`, a slow card on machine2 (1452).** The job's steps kept their pace for the fault's first 7 s, and the right verdict came 3 s after the first slow step began. The one all-clear is the window in which that step of 5.6 s began. The grader spreads a step's work evenly over it, and so sees a loss before the step is overdue. I count both as graded.
-MISSES
+- **`parcels`, a lasting rival, was confirmed and did not page.** Its batches took 2.5 to 3.8 s against an objective of 3 s. The longest breach counted 44 s, and then six good seconds ended it, as the manual says. So holdup was right, and the grader, which knows nothing of objectives, is wrong to expect a page. No run has therefore shown a page by an objective. The job's first batches also breached it for 11 s, as the manual warns.
 
 ## What the sentences said
 
-I read a verdict and its suspects from the second half of every fault, and `--show` around every miss. The measured losses agree with the programs' counts. Where a figure can be checked it is close: a quota of 33% was "throttled for 66% of the time", a stop of 0.64 s in every 0.85 s "stood still for 75% of the time", and 5% and 9% of lost packets were 4.7% and 10.2%. Both dearer Dask functions were traced to their lines. These were wrong or unhelpful:
+I read a verdict and its suspects from the second half of every fault, and `--show` around every miss. The measured losses agree with the programs' counts. Where a figure can be checked it is close: a quota of 33% was "throttled for 66% of the time", a stop of 0.64 s in every 0.85 s "stood still for 75% of the time", and 5% and 9% of lost packets were 4.7% and 10.2%. Both dearer Dask functions were traced to their lines, and the slow database to its address. These were wrong or unhelpful:
 
-- **A suspect's rate of loss can be far too high.** With 7% of packets lost in `portfolios`, one said "loses 89% of its packets", and with 5% lost in `ocean`, 18%. They seem to come from a few packets.
+- **A suspect's rate of loss can be far too high (1453).** With 7% of packets lost in `portfolios`, one said "loses 89% of its packets", and with 5% lost in `ocean`, 18%. They seem to come from a few packets.
 - **A second suspect contradicted itself** during a rival in `portfolios`: "The network of machine2 is slow. TCP's round trip is 1.6 ms to and from machine2, against 418 µs before and 5.1 ms between other hosts."
 - **PySpark's stages have no useful names.** They are `stage parquet at <unknown>:0 #7` and `stage start at <unknown>:0 #3`, and a dearer pandas function "is at BasePythonRunner$ReaderInputStream.read". The patterns of `forecasts` therefore match all its stages, so I checked by hand that #7 is the one with the pandas function.
 - In its first seconds `forecasts` had a lead of "only 3 tasks for 6 workers". It has three slots.
@@ -71,8 +88,8 @@ I read a verdict and its suspects from the second half of every fault, and `--sh
 - `encoder`, lost packets (19%), was a confirmed `slow_link` between the right two machines. `portfolios`, a quota (16%), and `forecasts`, a lasting quota (19.5%), were confirmed rightly.
 - `portfolios`, lasting lost packets (4%), went between `none`, `unknown` and a right lead, with a few seconds of a lead on a link of machine1.
 - `forecasts`, a hot key (14%), was `none` throughout. Its first suspect had the right stage, but mostly as dearer records "on most machines", and not as skew.
-MILD
+- `parcels`, lost packets (17%), was mostly a right lead on the machine or one of its links, and `unknown` for 5 s.
 
 ## Limits
 
-The sample is smaller than the goals ask for, which is 40 faults and two healthy hours. No healthy spell after a warm-up was longer than 40 s, so a needless page could hardly have shown. No program was paced, and no hot key cost a fifth. The recordings are named `PROGRAM-flat-out-SEED`, and are not in the repository.
+The sample is smaller than the goals ask for, which is 40 faults and two healthy hours. The healthy spells were the warm-up with the next 40 s, and about 20 s after each fault, so a needless page could hardly have shown. No program was paced, and no hot key cost a fifth. The recordings are named `PROGRAM-flat-out-SEED`, and are not in the repository.

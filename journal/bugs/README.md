@@ -147,6 +147,14 @@ Each has a paragraph of its own, so that changes to two of them merge. When you 
 
 **1433.** While small records pile up in Flink's buffers behind a slow card, health is `fine` and the right verdict is only a lead, for 15 s. Open.
 
+**1450.** In a pipeline of three ranks, a slow card at the last was a lead on the middle one's network. [The drills](../first-contact-spark-pytorch-and-dask-2.md) found this and the next three in bbf8fe33. Open.
+
+**1451.** A PyTorch rank with longer audio clips was a confirmed `slow_worker`, and not `skew`. Open.
+
+**1452.** A Spark job had an all-clear in the first second of a step that a slow card made three times as long. Open.
+
+**1453.** A suspect said that TCP lost 89% of its packets, where 7% were lost. Open.
+
 ## The bugs of 2a8abeb7
 
 These are fixed, each as the file with its number says. Bugs from 700 on were found in the work since 2a8abeb7, and 780, 784, 801, 806, 813, 815 to 819, 821, 824 to 826, 1001, 1011, 1016, five of 1020 to 1029, 1060 to 1065, 1120, 1182, 1191, 1192, 1194, 1240, 1241, 1243, 1244, 1263 and 1264 were caused by it. So were some of 1100 to 1112, whose file says which.
