@@ -93,3 +93,21 @@ I read a verdict and its suspects from the second half of every fault, and `--sh
 ## Limits
 
 The sample is smaller than the goals ask for, which is 40 faults and two healthy hours. The healthy spells were the warm-up with the next 40 s, and about 20 s after each fault, so a needless page could hardly have shown. No program was paced, and no hot key cost a fifth. The recordings are named `PROGRAM-flat-out-SEED`, and are not in the repository.
+
+## The causes, found afterwards
+
+Once the result was recorded, I read the judge and the PyTorch adapter. I changed neither, so these causes come from the recorded events and from reading, and no fix has tested them.
+
+**1450 comes from the round trip being one sample a second.** The library reads TCP's smoothed round trip once a window, and `tcp_trouble.cpp` takes the shorter of a pair's two ways. A pipeline sends in bursts, and a burst's last acknowledgement seems to be delayed: the healthy pair's ways read from 0.2 to 6 ms, and its time spent sending was either 0 or about 45 ms.
+
+| window | machine1 and machine2 | machine2 and machine3 | machine3 to the peers |
+|---|---|---|---|
+| 1799571911 | 0.23 ms | 27 ms | 48 ms |
+| 1799571912 | **1.18 ms** | **3.46 ms** | 33 ms |
+| 1799571913 | 0.31 ms | 22 ms | 33 ms |
+
+In the second window the healthy pair read high and the slow pair read low. Both were then in trouble, within a factor of eight, and they meet at machine2. From then on `TcpPlacer::place` kept that host because it was already accused, even in windows where its other pair was clear. Two measurements that the recording already has were steady. TCP was sending for 350 to 460 ms of each second on the slow pair, against under 60 ms on the other, for as many segments. And machine3's round trip to the peers was 22 to 48 ms, while the others' stayed at 2 to 4 ms. That names the right machine outright, but the peers' address is no host of the job, so it belongs to no pair. I would count each host's way to such a shared address as a pair.
+
+**1451 comes from `_records_of`,** which takes the last of three dimensions for the features. `Conv1d` has them second, so the adapter counted batch times bins. Counting every element would follow the work in any layout, but it changes the unit of a job's learnt costs and of its `throughput` objective, so it needs an upgrade step.
+
+**1453 comes from `lost_part` in `suspects/in_tcp.cpp`,** which divides one window's retransmissions by its segments once there are three. The verdict uses fading sums over several windows, which the suspect could share.

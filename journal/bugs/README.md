@@ -147,7 +147,7 @@ Each has a paragraph of its own, so that changes to two of them merge. When you 
 
 **1433.** While small records pile up in Flink's buffers behind a slow card, health is `fine` and the right verdict is only a lead, for 15 s. Open.
 
-**1450.** In a pipeline of three ranks, a slow card at the last was a lead on the middle one's network. [The drills](../first-contact-spark-pytorch-and-dask-2.md) found this and the next three in bbf8fe33. Open.
+**1450.** In a pipeline of three ranks, a slow card at the last was a lead on the middle one's network. [The drills](../first-contact-spark-pytorch-and-dask-2.md) found this and the next three in bbf8fe33, and their entry has the causes. Open.
 
 **1451.** A PyTorch rank with longer audio clips was a confirmed `slow_worker`, and not `skew`. Open.
 
