@@ -102,3 +102,7 @@ Admission gave every seed a new story, and two of the gate's then broke the thir
 
 - **A process that said hello after it was outlived still left with its launch** (`sim_two_coordinators`). Only a watermark counted as a return, though a hello shows just as well that it runs. Now either does.
 - **An adoption that was known in hindsight undid an earlier dismissal** (`--reused 23`, `Coordinated.NorOneThatWasLostUnheardBeforeThatAdoption`). The vouch then seemed to begin with the adoption, so the window in which its process may have run did not list it. Such an adoption now waits for its own window.
+- **A worker that ended cleanly was listed as heard after its end** (`--fleet 33`). Its first window had more receives than sends, so the count of its messages in flight stayed one short for good. Such a start now counts as one that was not seen.
+- **A double failed while the first process ran the worker to its end unheard** (seed 94). The worker stays listed, as no clock may order the two, and the oracle allows that. But the simulated operator did not dismiss it, as the manual says to, so the run waited in vain. It now does, in that case alone.
+
+On c7accbee, 8,450 of the 20,000 fresh seeds ran before the cores were needed. None gave a false `complete`. Two listed a worker needlessly, one shed needlessly, and one waited in vain. The two failures at the top of this section came after that, so the count must be run again.

@@ -142,7 +142,21 @@ bool Job::may_be_unaccounted_for(WorkerId worker) const {
     return vouch.first == worker && vouch.coordinator->launch == present_launch() &&
            !(vouch.has_left() && was_stated(vouch)) && std::ranges::none_of(history_.lives, runs_there);
   };
-  return std::ranges::any_of(history_.lives, has_vanished) || std::ranges::any_of(history_.vouches, is_unanswered);
+  // The cluster trusts no clock to say that an end came after a failure in another process, if it heard of the end
+  // late.
+  const auto failed_beside_an_end = [&](const History::Life& life) {
+    const auto ends_unheard = [&](const History::Life& other) {
+      const auto states_it = [&](const History::Word& word) { return word.filed == window_at(other.closed); };
+      return other.key.worker == worker && other.process != life.process && other.opened < life.closed &&
+             other.closed > life.closed && other.closed != kNever &&
+             std::ranges::none_of(other.process->words, states_it);
+    };
+    const auto runs_now = [&](const History::Life& other) { return other.key.worker == worker && is_running(other); };
+    return life.key.worker == worker && life.failed != kNever && life.process->launch == present_launch() &&
+           std::ranges::any_of(history_.lives, ends_unheard) && std::ranges::none_of(history_.lives, runs_now);
+  };
+  return std::ranges::any_of(history_.lives, has_vanished) || std::ranges::any_of(history_.vouches, is_unanswered) ||
+         std::ranges::any_of(history_.lives, failed_beside_an_end);
 }
 
 bool Job::is_counted_in(const cluster::Manifest& manifest) const {

@@ -34,7 +34,8 @@ class Job {
   void finish();
   bool done() const;
   // Whether the present launch had a process with the worker that died or was never heard, and that no goodbye,
-  // neighbour, coordinator or successor accounts for.
+  // neighbour, coordinator or successor accounts for; or one in which it failed, while another ran it to an end
+  // unheard.
   bool may_be_unaccounted_for(WorkerId worker) const;
   // Whether the window has every worker that is running.
   bool is_counted_in(const cluster::Manifest& manifest) const;

@@ -82,7 +82,9 @@ void count_messages(const Observation& seen, WorkerId id, bool all_received, boo
   const std::int64_t left = member.in_flight + sent - heard;
   // What was sent to a worker with gaps may have been received in them.
   member.in_flight = std::clamp<std::int64_t>(left, 0, all_received ? kMaxAmount : std::max(member.in_flight, sent));
-  const bool began_unseen = !was_alive && worker.slices.front().born && !worker.slices.front().opened_unborn;
+  // A life that is heard more than it has sent was sending before it was recorded.
+  const bool began_unseen = !was_alive && ((worker.slices.front().born && !worker.slices.front().opened_unborn) ||
+                                           (left < 0 && member.is_alive()));
   if (!member.is_whole() || member.written_off > 0 || seen.spec.shed > 0 || began_unseen) {
     const std::int64_t unrecorded = std::max(sent, member.usual_sent / kOne) + 1;
     member.in_flight = std::max(member.in_flight, unrecorded + worker.total(&WorkerSummary::lost_events));
