@@ -64,7 +64,7 @@ def test_a_rank_that_is_stopped_has_not_crashed(bench: Bench) -> None:
     )
 
 
-@pytest.mark.parametrize("how", ["beside", "afterwards", "multiple", "pool", "alone"])
+@pytest.mark.parametrize("how", ["beside", "afterwards", "multiple", "pool", "alone", "undeclared"])
 def test_polls_beside_another_threads_work_are_not_called_waits(bench: Bench, how: str) -> None:
     bench.compile("mpicc.openmpi", "funneled.c", "-pthread", "-o", "funneled")
     bench.run(OPEN_MPI, "./funneled", how)

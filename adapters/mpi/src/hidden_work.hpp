@@ -62,8 +62,9 @@ class HiddenWork {
     int level = MPI_THREAD_SINGLE;
     PMPI_Query_thread(&level);
     // mpi4py asks for the highest level whether or not it has threads, so they are counted then.
-    may_have_threads_ = level == MPI_THREAD_MULTIPLE;
-    has_threads_ = may_have_threads_ ? had_threads_ : level != MPI_THREAD_SINGLE;
+    // Many programs start threads though they have called plain MPI_Init, so those count too.
+    may_have_threads_ = level == MPI_THREAD_MULTIPLE || level == MPI_THREAD_SINGLE;
+    has_threads_ = !may_have_threads_ || (level == MPI_THREAD_MULTIPLE && had_threads_);
   }
 
   void wait_began() { has_threads_ = has_threads_ || (may_have_threads_ && count_threads() > first_threads_); }

@@ -1,6 +1,7 @@
 /* The main thread polls, and sends when the work is done.  Usage: funneled HOW
    Another thread works `beside` it, or it polls `afterwards`. The rest use MPI_THREAD_MULTIPLE: `multiple` is as
-   `beside`, `pool` has a thread that is older than MPI, and `alone` has no thread and only watches the clock. */
+   `beside`, `pool` has a thread that is older than MPI, and `alone` has no thread and only watches the clock.
+   `undeclared` is as `beside`, after a plain MPI_Init. */
 #include <mpi.h>
 #include <pthread.h>
 #include <stdatomic.h>
@@ -28,7 +29,10 @@ int main(int argc, char** argv) {
   int rank, level;
   pthread_t thread;
   if (pool) pthread_create(&thread, NULL, serve, NULL);
-  MPI_Init_thread(&argc, &argv, afterwards || beside ? MPI_THREAD_FUNNELED : MPI_THREAD_MULTIPLE, &level);
+  if (strcmp(argv[1], "undeclared") == 0)
+    MPI_Init(&argc, &argv);
+  else
+    MPI_Init_thread(&argc, &argv, afterwards || beside ? MPI_THREAD_FUNNELED : MPI_THREAD_MULTIPLE, &level);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   for (int step = 0; step < 10; ++step) {
     const double begun = MPI_Wtime();
