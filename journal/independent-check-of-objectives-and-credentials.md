@@ -43,6 +43,7 @@ Three peers and four processes of two jobs each had their own directory, and fil
 | story | result |
 |---|---|
 | `--rotate all` through links that are swapped as Kubernetes does, a peer on a new host, five minutes for the old connections to be closed, and a rolling restart | No partial report and no page. |
+| The same rotation of credentials that 0.5.0 made, saved with Windows line ends and tokens with byte-order marks, after the fixes below | No partial report and no page. |
 | A peer is down through all three steps, returns with its old files, and gets the new ones | Healthy 4 s later, with no partial report. Reports wait while the other two restart their etcd members. |
 | All files are replaced in one step | No partial report. The ledger was down for a while, and one member's etcd failed to start. |
 | The same broken key reaches every peer, and each is cut off in turn | **The ledger stopped until the files were mended** (1400), while `status` said that the earlier credentials were in use. |
@@ -54,7 +55,11 @@ etcd reads its certificate at each handshake, and was given the user's paths. It
 
 | story | result |
 |---|---|
-| Eight pairs of launches, of which one or both begin during an outage of all peers | Each has its own name, and the earlier keeps the plain one. |
+| Two real Dask clusters, and one's scheduler is killed and relaunched | Each keeps its name. |
+| Two real Spark applications are killed, and the second is relaunched | It keeps `etl~2`. |
+| Two real Flink jobs, through a cancellation, a resubmission and the loss of a TaskManager | Each keeps its name. |
+| Thirty launches of one program at once | Each name that I read had one launch and only complete reports. |
+| Seven pairs of launches, of which one or both begin during an outage of all peers | Each has its own name, and one that was running keeps the plain one. |
 | A launch that lives for a second beside another | It is recorded. |
 | `~` in `why`, `incidents`, `reports`, `profile`, `objectives`, `dismiss`, `export`, `compare`, `accept` and the HTTP API | It works, also as `%7E`. |
 | A launch is paused or cut off for 3 s as an unrelated one starts | **It is displaced for good, and a process that joins it later gets a third name** (1402). |
@@ -62,6 +67,8 @@ etcd reads its certificate at each handshake, and was given the user's paths. It
 | Two programs are given the same `run` | They are one launch, as the manual says, and the second is refused. |
 
 1402 is open because the simple cure has a commoner cost. If a silent launch kept its name from other programs, a job that is killed and deployed to a new directory would be renamed each time. The displaced launch should rather claim a name again, which the library cannot yet do in mid-life.
+
+The page was not tried with such names.
 
 ## Objectives, labels and suspects
 
