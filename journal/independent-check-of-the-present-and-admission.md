@@ -41,3 +41,5 @@ Its peers recorded 35 jobs as a fleet, one with an incident, and were killed. Th
 - **345** was not tried in another form.
 - **20a2a8c2** was only read. `yield_to_doubt` looks at the first doubt alone, so `held` hides a later one beside a standing limit. "With no more input" is also said when the load has grown by less than the margin.
 - **28de28a7** was only read, and only its change to links. I found no fault.
+- **The simulated operator's dismissal of a failed double** (5196b10e) excuses only a lasting listing, and never a missing one. It is a little wider than its reason: the other life may be of another launch, and may have failed and not ended.
+- **The bounds on reported events in `bench/machines/grade.py`** are the right ones. They compare totals, so a loss smaller than the unacknowledged events that were reported could hide.
