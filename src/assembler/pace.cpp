@@ -87,7 +87,9 @@ void Pace::note_slow_delivery(const Reading& reading) {
   std::deque<Nanos>& times = slow_deliveries_at_;
   const bool is_slow = reading.strain.delay >= kSlowDelivery;
   if (!is_slow || (!times.empty() && reading.at - times.back() > kLongestLull)) times.clear();
-  const bool is_new = deliveries_.empty() || deliveries_.back().second != reading.strain.delay;
+  // The typical delay also changes as old deliveries are forgotten, or as quick ones shift their weights.
+  const bool has_changed = deliveries_.empty() || deliveries_.back().second != reading.strain.delay;
+  const bool is_new = has_changed && reading.strain.age < kBurstLength;
   if (is_slow && is_new && (times.empty() || reading.at - times.back() >= kBurstLength)) times.push_back(reading.at);
   if (times.size() > kLastingBursts) times.pop_front();
 }

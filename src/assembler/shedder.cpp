@@ -102,7 +102,9 @@ void Shedder::measure_strain(StreamId stream, Nanos elapsed, bool with_deliverie
   cluster::Strain& strain = health.strains[stream];
   const double busy = context_.loop.at_work.contains(stream) ? 1 : health.stalled;
   strain.busy += (busy - strain.busy) * static_cast<double>(std::min(elapsed, kBusyMemory / 2)) / kBusyMemory;
-  if (with_deliveries) strain.delay = context_.delivery_times.typical(stream, context_.loop.now());
+  if (!with_deliveries) return;
+  strain.delay = context_.delivery_times.typical(stream, context_.loop.now());
+  strain.age = context_.delivery_times.age_of(stream, strain.delay / 2, context_.loop.now());
 }
 
 void Shedder::note_upsets(Nanos elapsed) {

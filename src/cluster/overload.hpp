@@ -28,6 +28,8 @@ class DeliveryTimes {
   // The time that the sources of a third of the job took at least, or 0 if none has lately delivered. A few sources may
   // have most of a job's events, and one with a poor link is no overload. The stream is `wanted` from now on.
   Nanos typical(StreamId stream, Nanos now);
+  // How long ago the newest delivery came that took so long or more.
+  Nanos age_of(StreamId stream, Nanos took, Nanos now) const;
   void forget(StreamId stream) { latest_.erase(stream); }
 
  private:

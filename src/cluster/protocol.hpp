@@ -47,7 +47,8 @@ struct Drain {
 struct Strain {
   Nanos delay = 0;  // from a source's having a segment to this peer's answer; 0 if none has lately come
   double busy = 0;  // the part of the last moments in which it had work for the job, or was kept from running
-  MSGPACK_DEFINE(delay, busy)
+  Nanos age = 0;    // of the newest delivery that took half of `delay` or more
+  MSGPACK_DEFINE(delay, busy, age)
 };
 
 // What a peer says of itself.
