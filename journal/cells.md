@@ -41,10 +41,27 @@ weights by room. That cell admits the job first and claims the name second, so a
 ## The model
 
 `tests/model/cells.pml` has one name and three cells, which are added one by one. Any call may be lost, and any cell may go back to its backup or to nothing. Spin searches it in 3 s. Each of eight shortcuts breaks the rule.
+With `-DCELLS=4` it had found no fault in 47 million states when it was stopped, which proves nothing of the rest.
 
 - The second round of visits was added on paper, and its mutant confirms the need. The third cell visits the first, which is then restored, rejoins with the second, and believes in two cells. It is half of those, with the tie.
 - **My first assumption was too weak.** It was that no cell is restored while another rejoins. Spin restored two cells in turn during one join of a third, and each forgot it. The model now assumes that all cells have joined between two restores.
 - A first cell whose backup is from before there were cells cannot know of them while it is cut off. So it must be started with `--join`.
+
+## Readers
+
+| choice | why |
+|---|---|
+| Relay, and do not redirect | A reader may reach only one address, as with the keepers of a fleet. |
+| A lost cell's jobs are listed from the copied names | A peer's last list would differ from peer to peer, and be empty after a restart. Jobs that ended long ago are listed too. |
+| The stream of answers tells of a lost cell in a comment | An event of another kind would break readers that take every `data` line for an answer. |
+| Each peer exports only its own cell's jobs | A fleet's peers already export only their own. A scrape of one peer would otherwise carry 15,000 jobs. |
+
+Cells on one machine all see the same idle cores, and would each fill them. So a cell divides the spare CPU by the number of cells that have a peer on its host.
+
+**A refused job took its backlog to a new cell,** in the first scripted run. That cell had refused nobody, so it took 26 s of windows as if after an outage, and its reports were late. A hello now says that its job has been refused.
+
+**A source could wait for ever after its cell was wiped** (`--cells 49`). It learnt that its job was forgotten only from a holder, and a cell gives no spans for a name that it does not own. It now says hello when a peer knows of no cell for it.
+In the same runs the harness held a job to its events from before a restore, once the job had gone to another cell. Those events are lost by the operator's choice, so such a job is now checked only for its cell and its progress.
 
 ## The price
 

@@ -88,3 +88,11 @@ shedding begins, and again whenever a slice too many has come back. Meeting it n
 ## A second step for the first one's queue
 
 Admission shifted the simulation's timing, and `Overload.ByAnElasticJob*` then analysed 49% of its slices against a bound of 50%. Its trace showed a real waste. The job had stepped back from seven slices to five, which fit, and five windows later the rest of that same queue wavered upward by 0.3 s, so it stepped to three. A short queue's growth now counts only ten windows after the last step. A long queue counts as before.
+
+## One burst that passed for lasting pressure
+
+`--lives` 5239 and 5262 shed with no overload on 91d9e291. In both, processes delivered a backlog in one burst and exited, while a late or absent process kept the reports waiting.
+A peer remembers each source's last delivery for 6 s. Pressure counted as lasting once the typical delay had *changed* three times, and it also changes as deliveries are forgotten or quick ones shift the weights.
+
+Peers now also say how old their newest slow delivery is, and only a fresh one counts. With that patch alone on 91d9e291, both seeds pass. Seed 70019 passes there even without it, so it shows nothing.
+`Pace.TakesOneBurstOfSlowDeliveriesForNoOverloadWhileTheyAreRemembered` holds the rule. The other option was to leave a source's own wait out of its deliveries' time. It was rejected on paper, as the allowance for a backlog after an outage rests on that wait.

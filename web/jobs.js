@@ -13,6 +13,7 @@ export const isCurrent = job => Boolean(job && job.running && !job.ended && job.
 
 // {tone, label, detail} if the job is in trouble now.
 export function troubleOf(job, now) {
+  if (job.unavailable) return {tone: "warn", label: "Its cell does not answer"};
   if (job.admitted === false) return {tone: "warn", label: "Not admitted"};
   if (job.silent && (job.running || now - job.last < DOWN_SECONDS)) return {tone: "bad", label: "No events"};
   if (job.failed && !job.running && now - job.last < DOWN_SECONDS) return {tone: "bad", label: "Failed"};

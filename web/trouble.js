@@ -97,6 +97,9 @@ export function findTrouble(view) {
   if (error && (live || !report)) return peerTrouble(view);
   if (!jobs) return loading("Asking the peer…");
   if (!job) return jobTrouble(view);
+  if (job.unavailable) {
+    return trouble("No answer", `The job is in ${job.waiting_for}`, "Nothing is known of it until that cell is back.");
+  }
   if (job.admitted === false && (live || job.last === null)) {
     return trouble("Not admitted", "The job is running unwatched", job.refused, lastLink(job.last));
   }

@@ -26,6 +26,7 @@ from usage import Usage  # noqa: E402
 SETTLE_S = 15  # for the last reports, after the jobs' end
 QUIET_S = 30  # a cluster that has published nothing for so long is not clearing a backlog
 JOBS_PER_PROCESS = 200
+OWN_STATUS = "/api/v1/status?cell=0"
 VIEWS = ("/api/v1/jobs", "/api/v1/status", "/metrics")
 
 
@@ -38,7 +39,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--duration", type=int, default=30, help="the seconds that are measured")
     parser.add_argument("--ramp", type=int, default=15, help="the seconds before those; jobs start in the first third")
     parser.add_argument("--seed", type=int, default=int(time.time()))
-    parser.add_argument("--peers", type=int, default=6)
+    parser.add_argument("--peers", type=int, help="in each cell: 6, or 3 if there are several")
+    parser.add_argument("--cells", type=int, default=1)
     parser.add_argument("--tls", action="store_true", help="give the cluster credentials")
     parser.add_argument("--kill", action="store_true", help="the last peer, at half time")
     parser.add_argument("--may-refuse", action="store_true", help="a job that the cluster refuses is no failure")
@@ -88,7 +90,7 @@ def measure_peers(cluster: Cluster, steady: range, kill: bool) -> Json:
 
 
 def count_published(cluster: Cluster) -> int:
-    replies = [peer.get("/api/v1/status") for peer in cluster.peers if peer.pid]
+    replies = [peer.get(OWN_STATUS) for peer in cluster.peers if peer.pid]
     return sum(reply.json()["counters"]["reports_published"] for reply in replies if reply.status == 200)
 
 
@@ -132,7 +134,7 @@ def measure(options: argparse.Namespace, cluster: Cluster) -> Json:
     while time.time() < deadline and not all(map(has_last_report, loads)):
         time.sleep(0.2)
     stored = read_counts(cluster, answers, loads)
-    statuses = [peer.get("/api/v1/status").json() for peer in cluster.peers if peer.pid]
+    statuses = [peer.get(OWN_STATUS).json() for peer in cluster.peers if peer.pid]
     published = sum(status["counters"]["reports_published"] for status in statuses)
     analysed = sum(status["counters"]["windows_analysed"] for status in statuses)
     reports = max(sum(map(len, stored.values())), 1)
@@ -140,6 +142,7 @@ def measure(options: argparse.Namespace, cluster: Cluster) -> Json:
     figures |= {
         "cpu_ms_per_job_second": round(1000 * (figures["peer_cores"] + figures["etcd_cores"]) / admitted, 2),
         "settled_after_s": round(time.time() - steady.stop),
+        "jobs_by_cell": {status.get("cell", 1): len(status["jobs"]) for status in statuses},
         "peers_ready_at_end": sum(status["ready"] for status in statuses),
         "reports_published": published,
         "analyses_per_report": round(analysed / max(published, 1), 2),
@@ -153,7 +156,9 @@ def main() -> int:
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
     with tempfile.TemporaryDirectory(prefix="holdup-fleet-", dir=options.dir) as directory:
         credentials = make_credentials(Path(directory, "credentials")) if options.tls else None
-        with Cluster(Path(directory, "cluster"), options.peers, options.up, credentials=credentials) as cluster:
+        peers = options.peers or (6 if options.cells == 1 else 3)
+        path = Path(directory, "cluster")
+        with Cluster(path, peers, options.up, credentials=credentials, cells=options.cells) as cluster:
             figures = measure(options, cluster)
     if options.json:
         print(json.dumps(figures))

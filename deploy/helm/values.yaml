@@ -8,6 +8,8 @@ image:
 # The name of a Secret that holds the files of the `peer` directory from `holdup credentials`.
 credentials: holdup-peer
 
+# Each cell has so many peers, and an etcd of its own. Cells can be added later, but not removed.
+cells: 1
 peers: 3
 # How many peers may fail at once. 2 needs five peers. The chart chooses the founders by it, so do not change it later.
 tolerate: 1

@@ -130,7 +130,7 @@ groups:
           description: "holdup status names the job. Add peers, or record fewer events."
 
       - alert: HoldupJobsRefused
-        expr: max by (job) (holdup_refused_jobs) > 0
+        expr: sum by (job) (max by (job, cell) (holdup_refused_jobs)) > 0
         for: 1m
         labels:
           severity: warning
@@ -146,8 +146,18 @@ groups:
           summary: "holdup could not analyse some windows"
           description: "Their reports have no verdict, and say why. If they were too large, give the peers more memory."
 
+      # A peer that is itself cut off is not ready, and has no say.
+      - alert: HoldupCellLost
+        expr: max by (job) (holdup_cells_lost and on (job, instance) holdup_ready == 1) > 0
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "A cell of holdup does not answer, so its jobs may be unwatched"
+          description: "The other cells' jobs are not affected. holdup status names the cell and its peers."
+
       - alert: HoldupPeerDown
-        expr: max by (job) (holdup_peers) - max by (job) (holdup_peers_ready) > 0
+        expr: max by (job, cell) (holdup_peers) - max by (job, cell) (holdup_peers_ready) > 0
         for: 5m
         labels:
           severity: warning
@@ -156,7 +166,7 @@ groups:
           description: "Reports may stop if another fails. Run holdup status."
 
       - alert: HoldupDiskFull
-        expr: max by (job) (holdup_peers_full) > 0
+        expr: max by (job, cell) (holdup_peers_full) > 0
         for: 1m
         labels:
           severity: warning

@@ -393,3 +393,24 @@ tests:
               summary: holdup has no room for 40 jobs, which run unwatched
               description: holdup status names them, and says what is short. Add peers or cores.
       - {eval_time: 4m, alertname: HoldupJobsRefused}
+
+  - name: a lost cell pages once, and a small cell beside a large one lacks no peers
+    interval: 1m
+    input_series:
+      - {series: 'holdup_ready{instance="a"}', values: 1x9}
+      - {series: 'holdup_ready{instance="d"}', values: 1x9}
+      - {series: 'holdup_ready{instance="e"}', values: 0x9}
+      - {series: 'holdup_cells_lost{instance="a"}', values: 0 0 0 1x6}
+      - {series: 'holdup_cells_lost{instance="d"}', values: 0 0 0 1x6}
+      - {series: 'holdup_cells_lost{instance="e"}', values: 2x9}
+      - {series: 'holdup_peers{instance="a",cell="1"}', values: 6x9}
+      - {series: 'holdup_peers_ready{instance="a",cell="1"}', values: 6x9}
+      - {series: 'holdup_peers{instance="d",cell="2"}', values: 3x9}
+      - {series: 'holdup_peers_ready{instance="d",cell="2"}', values: 2x9}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="HoldupCellLost"}', eval_time: 2m, exp_samples: []}
+      - expr: count by (alertname, cell) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="HoldupCellLost"}', value: 1}
+          - {labels: '{alertname="HoldupPeerDown",cell="2"}', value: 1}

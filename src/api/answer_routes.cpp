@@ -1,4 +1,6 @@
-// /api/v1/answers: one stream for all jobs. In a fleet it merges the other peers' streams with this one's.
+// /api/v1/answers: one stream for all jobs. In a fleet, or with several cells, it merges the other peers' streams with
+// this one's.
+#include <fmt/format.h>
 #include <simdjson.h>
 
 #include <thread>
@@ -75,16 +77,23 @@ class AnswerStream {
     }
     std::this_thread::sleep_for(kGatherAnswersFor);
     std::string events = queue_->take(kAnswersHeartbeat);
+    events += std::exchange(notes_, {});
     return Blob(events.empty() ? ":\n\n" : std::move(events));
   }
 
  private:
   void join_tributaries(const peer::Status& status) {
-    if (!merges_ || !status.keeping->is_fleet()) return;
+    if (!merges_) return;
     std::erase_if(tributaries_, [](const auto& each) { return each.second.has_ended(); });
+    const auto join = [this](const std::string& peer) {
+      if (!tributaries_.contains(peer)) tributaries_.try_emplace(peer, Client(peer, services_.credentials), queue_);
+    };
     for (const peer::PeerState& peer : status.peers) {
-      if (peer.ready && peer.address != status.self && !tributaries_.contains(peer.address))
-        tributaries_.try_emplace(peer.address, Client(peer.address, services_.credentials), queue_);
+      if (status.keeping->is_fleet() && peer.ready && peer.address != status.self) join(peer.address);
+    }
+    for (const cluster::CellState& cell : status.cells.others) {
+      std::ranges::for_each(cell.live, join);
+      if (cell.is_lost()) notes_ += fmt::format(": {}\n\n", lost_cell(cell.number));
     }
   }
 
@@ -94,6 +103,7 @@ class AnswerStream {
   const std::shared_ptr<void> slot_;
   const std::shared_ptr<AnswerQueue> queue_ = services_.index.feed().subscribe();
   std::chrono::steady_clock::time_point reviewed_at_;
+  std::string notes_;  // comments that are yet to be sent
   std::map<std::string, Tributary> tributaries_;
 };
 

@@ -18,6 +18,9 @@ class Backend {
 
   virtual peer::Status status() = 0;
   virtual store::ReportStore& reports() = 0;
+  // In a cluster of several cells: the other cell that has the job, or 0; and the jobs that a cell has had most lately.
+  virtual cluster::CellNumber cell_of(const std::string& /*job*/) { return 0; }
+  virtual std::vector<std::string> names_in(cluster::CellNumber /*cell*/) { return {}; }
   // One line of JSON, without the newline; empty unless the job has one to show of a window `after` this one.
   virtual std::string early_answer(const std::string& job, WindowId after) = 0;
   virtual analysis::WindowSpec spec_of(const store::Published& report) = 0;

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "api/cell_routes.hpp"
 #include "api/index.hpp"
 #include "api/routes.hpp"
 #include "api/words.hpp"
@@ -183,7 +184,9 @@ Response get_jobs(const Call& call) {
   const Nanos now = call.status.time;
   Json list = Json::array();
   for (auto& [name, job] : entries(call)) list.push_back(std::move(job));
-  return json_response({{"jobs", std::move(list)}, {"time_ms", now / kMillisecond}, {"ready", call.status.ready}});
+  Json body{{"jobs", std::move(list)}, {"time_ms", now / kMillisecond}, {"ready", call.status.ready}};
+  add_cells_to_jobs(call, body);
+  return json_response(body);
 }
 
 }  // namespace holdup::api

@@ -14,7 +14,7 @@ bool knows_whom(const peer::JobState& job) {
 }
 
 std::vector<peer::JobState> waiting_jobs_of(const Client& peer) try {
-  const Json status = Json::parse(peer.get("/api/v1/status", kPeerPatience));
+  const Json status = Json::parse(peer.get("/api/v1/status?cell=0", kPeerPatience));
   std::vector<peer::JobState> jobs;
   for (const Json& job : status.at("jobs")) {
     peer::JobState state{.job = job.at("job"),

@@ -70,17 +70,23 @@ double seconds(Nanos duration) { return static_cast<double>(duration) / kSecond;
 void add_peer(Exposition& out, const peer::Status& status, const Services& services) {
   out.gauge("ready", "Whether this peer has caught up.", status.ready);
   out.gauge("repairing", "Whether second copies of raw events are being restored.", status.repairing);
+  // Each peer counts those of its own cell.
+  const Labels cell = status.cells.own == 0 ? Labels{} : Labels{{"cell", std::to_string(status.cells.own)}};
+  out.gauge("cells", "Cells in the cluster.", status.cells.others.size() + 1);
+  out.gauge("cells_lost", "Other cells that do not answer this peer. Their jobs have no metrics.",
+            std::ranges::count_if(status.cells.others, &cluster::CellState::is_lost));
   const peer::Margin margin = peer::margin_of(status);
   out.gauge("survives_peers", "How many peers could fail at once just now, at no cost.", margin.peers);
   out.gauge("survives_zone", "Whether any one zone could be lost just now, at no cost.", margin.zone);
   out.gauge("peers_full", "Peers whose disks are full.",
-            std::ranges::count(status.peers, true, &peer::PeerState::disk_full));
-  out.gauge("peers", "Peers in the cluster.", status.peers.size());
+            std::ranges::count(status.peers, true, &peer::PeerState::disk_full), cell);
+  out.gauge("peers", "Peers in the cluster, or in this peer's cell.", status.peers.size(), cell);
   out.gauge("peers_ready", "Peers that answer this one and have caught up.",
-            std::ranges::count_if(status.peers, [](const peer::PeerState& peer) { return peer.live && peer.ready; }));
-  out.gauge("refused_jobs", "Jobs that the cluster has no room for.", status.admission->refused.size());
+            std::ranges::count_if(status.peers, [](const peer::PeerState& peer) { return peer.live && peer.ready; }),
+            cell);
+  out.gauge("refused_jobs", "Jobs that the cluster has no room for.", status.admission->refused.size(), cell);
   if (const auto room = status.admission->room)
-    out.gauge("room_for_jobs", "About how many more jobs of eight workers the cluster would admit.", *room);
+    out.gauge("room_for_jobs", "About how many more jobs of eight workers the cluster would admit.", *room, cell);
   const auto disk = [&](const char* data, std::uint64_t bytes, std::uint64_t budget) {
     out.gauge("disk_bytes", "Bytes that this peer keeps.", bytes, {{"data", data}});
     out.gauge("disk_budget_bytes", "Bytes that this peer may keep.", budget, {{"data", data}});

@@ -17,11 +17,15 @@ constexpr std::chrono::seconds kRelayPatience{6};
 // A peer that is paused or cut off says nothing, so the next is asked too.
 constexpr std::chrono::milliseconds kAskNextKeeperAfter{300}, kWatchKeepersEvery{10};
 
-std::string relayed_path(const Call& call) {
+std::string relayed_path(const Call& call, cluster::CellNumber cell) {
   const Request& request = call.request;
   std::map<std::string, std::string> query = request.query;
   if (std::string last = request.header("last-event-id"); !last.empty()) query["after"] = std::move(last);
-  std::string path = fmt::format("{}?{}={}", request.path, kRelayedMark, call.services.served.newest(call.job));
+  query.erase(kRelayedMark);
+  query.erase(kCellMark);
+  if (cell != 0) query[kCellMark] = std::to_string(cell);
+  const WindowId newest = std::max(call.services.served.newest(call.job), request.number(kRelayedMark).value_or(0));
+  std::string path = fmt::format("{}?{}={}", request.path, kRelayedMark, newest);
   for (const auto& [name, value] : query) path += fmt::format("&{}={}", percent_encode(name), percent_encode(value));
   return path;
 }
@@ -64,10 +68,11 @@ class WindowWatch {
 // A call to one keeper. Unless its response is taken, it hangs up when it is destroyed.
 class Attempt {
  public:
-  Attempt(const Call& call, std::string keeper, std::shared_ptr<void> slot) : keeper_(std::move(keeper)) {
+  Attempt(const Call& call, std::string keeper, cluster::CellNumber cell, std::shared_ptr<void> slot)
+      : keeper_(std::move(keeper)) {
     const auto begun = std::make_shared<std::promise<Client::Headers>>();
     headers_ = begun->get_future();
-    const auto fetch = [peer = Client(keeper_, call.services.credentials), path = relayed_path(call),
+    const auto fetch = [peer = Client(keeper_, call.services.credentials), path = relayed_path(call, cell),
                         unread = WindowWatch(call), slot = std::move(slot), begun,
                         stop = hang_up_.get_token()](const traces::ByteSink& sink) {
       bool has_begun = false;
@@ -134,19 +139,23 @@ std::vector<std::string> servers_of(const peer::Status& status, const cluster::K
 }
 
 Response relay(const Call& call) {
-  const std::string& job = call.job;
-  // The two peers have read the ledger at different times.
-  if (call.request.query.contains(kRelayedMark))
+  // The two peers have read the ledger at different times. One of another cell does not know the keepers.
+  if (call.request.query.contains(kRelayedMark) && !call.is_for_own_cell())
     throw Refusal(Code::unavailable, "the job's reports are moving to other peers");
+  return relay(call, servers_of(call.status, call.status.keeping->group_of(call.job)), 0,
+               fmt::format("no peer that keeps the reports of job '{}' answers", call.job));
+}
+
+Response relay(const Call& call, const std::vector<std::string>& peers, cluster::CellNumber cell,
+               const std::string& if_none_answers) {
   const std::shared_ptr<void> slot = call.services.relays.take();
-  Refusal failure(Code::unavailable, fmt::format("no peer that keeps the reports of job '{}' answers", job));
-  const std::vector<std::string> keepers = servers_of(call.status, call.status.keeping->group_of(job));
+  Refusal failure(Code::unavailable, if_none_answers);
   std::list<Attempt> attempts;
   std::chrono::steady_clock::time_point ask_next_at;
-  for (auto next = keepers.begin(); next != keepers.end() || !attempts.empty();) {
+  for (auto next = peers.begin(); next != peers.end() || !attempts.empty();) {
     const auto now = std::chrono::steady_clock::now();
-    if (next != keepers.end() && (attempts.empty() || now >= ask_next_at)) {
-      attempts.emplace_front(call, *next++, slot);
+    if (next != peers.end() && (attempts.empty() || now >= ask_next_at)) {
+      attempts.emplace_front(call, *next++, cell, slot);
       ask_next_at = now + kAskNextKeeperAfter;
     }
     const auto answered = std::ranges::find_if(attempts, &Attempt::await_briefly);

@@ -11,5 +11,8 @@ std::vector<std::string> servers_of(const peer::Status& status, const cluster::K
 
 // The answer to this very request from a peer that serves the job. Throws its Refusal, or one if none can answer.
 Response relay(const Call& call);
+// The same from one of those peers, which are of that other `cell` unless it is 0.
+Response relay(const Call& call, const std::vector<std::string>& peers, cluster::CellNumber cell,
+               const std::string& if_none_answers);
 
 }  // namespace holdup::api

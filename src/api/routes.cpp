@@ -36,6 +36,14 @@ WindowId Call::newest_held() const {
 
 bool Call::is_local() const { return request.number("local").value_or(0) != 0; }
 
+bool Call::is_for_own_cell() const {
+  const std::optional<std::int64_t> cell = request.number(kCellMark);
+  const cluster::CellNumber own = std::max<cluster::CellNumber>(status.cells.own, 1);
+  if (cell && *cell != 0 && *cell != own)
+    throw Refusal(Code::unavailable, fmt::format("this peer is of cell {}, and not of cell {}", own, *cell));
+  return cell.has_value();
+}
+
 bool Call::has_ended(const std::string& name) const {
   const peer::JobState* state = status.job(name);
   return state != nullptr && !state->running;

@@ -8,6 +8,7 @@
 #include "api/http.hpp"
 #include "api/incident_log.hpp"
 #include "api/lookout.hpp"
+#include "api/other_cells.hpp"
 #include "api/places.hpp"
 #include "api/reader_memory.hpp"
 #include "api/remote_jobs.hpp"
@@ -51,10 +52,12 @@ struct Services {
   Slots early_answers{32, "early answers"};
   Slots bundles{2, "bundles of raw events"};  // each holds a whole window in memory
   Slots answers{4, "streams of all jobs' answers"};
-  Slots own_answers{128, "streams of its own answers"};  // for each of the last on every other peer
+  Slots own_answers{256, "streams of its own answers"};  // for each of the last on every other peer
   Slots relays{128, "answers from other peers"};
   Lookout lookout{credentials};
   RemoteJobs remote_jobs{credentials};
+  OtherCells jobs_of_cells{"/api/v1/jobs", std::chrono::milliseconds(500), credentials};
+  OtherCells status_of_cells{"/api/v1/status", std::chrono::milliseconds(100), credentials};
   Places places;
   Served served;
 };
@@ -71,6 +74,8 @@ struct Call {
   WindowId newest_held() const;
   // Whether another peer asks for what this one has itself.
   bool is_local() const;
+  // Whether it is for this peer's cell alone. Throws Refusal if it is for another.
+  bool is_for_own_cell() const;
   // Whether the ledger says that this job is over.
   bool has_ended(const std::string& name) const;
   // Whether the job has ended, and this peer no longer has any of the reports that it had.
@@ -89,6 +94,7 @@ std::string waiting_for(const Call& call, const peer::JobState& job);
 Nanos set_back_by(const peer::JobState& job, const peer::Status& status);
 // Whether its windows are held up for lack of room. Its reports may still come, without the events that found none.
 bool lacks_room(const peer::JobState& job, Nanos now);
+Json peer_json(const peer::PeerState& peer);
 
 Response get_jobs(const Call& call);
 Response get_answers(const Call& call);

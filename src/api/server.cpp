@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "api/cell_routes.hpp"
 #include "api/compression.hpp"
 #include "api/guard.hpp"
 #include "api/index.hpp"
@@ -44,9 +45,16 @@ const std::map<std::string, Route, std::less<>> kRoutes{
 
 // Another peer's request for some of the jobs is part of its own answer, so it must not wait behind this peer's.
 constexpr const char* kJobsOfGroups = "/api/v1/jobs?groups";
+constexpr const char *kJobsOfCell = "/api/v1/jobs?cell", *kStatusOfCell = "/api/v1/status?cell";
 // Their answers grow with the jobs or their history. Each has memory of its own, so that none waits for another.
-constexpr std::array kWholeAnswers{
-    "/api/v1/jobs", "/api/v1/jobs/*/timeline", "/api/v1/jobs/*/incidents", "/api/v1/status", "/metrics", kJobsOfGroups};
+constexpr std::array kWholeAnswers{"/api/v1/jobs",
+                                   "/api/v1/jobs/*/timeline",
+                                   "/api/v1/jobs/*/incidents",
+                                   "/api/v1/status",
+                                   "/metrics",
+                                   kJobsOfGroups,
+                                   kJobsOfCell,
+                                   kStatusOfCell};
 
 std::map<std::string, AnswerMemory> answer_memories(const MemoryBudget& memory) {
   std::map<std::string, AnswerMemory> by_pattern;
@@ -99,10 +107,23 @@ Response answer_from_reports(const Route& route, const Call& call) {
 // Nothing if this peer is to answer by itself.
 std::optional<Response> answer_of_keeper(const Route& route, const Call& call) try {
   const bool wants_keeper = route.needs_reports || (route.prefers_reports && !call.is_local());
-  if (!wants_keeper || call.job.empty() || call.status.serves(call.job)) return std::nullopt;
-  return relay(call);
+  if (!wants_keeper || call.job.empty() || call.status.serves(call.job) || cell_of_job(call, call.job) != 0)
+    return std::nullopt;
+  Response response = relay(call);
+  if (call.request.query.contains(kRelayedMark))
+    response.headers[kNewestHeader] = std::to_string(call.services.served.newest(call.job));
+  return response;
 } catch (const Refusal& refusal) {
   if (route.needs_reports || refusal.code != Code::unavailable) throw;
+  return std::nullopt;
+}
+
+// Nothing if the job is not in another cell. The list of jobs says itself that such a cell does not answer.
+std::optional<Response> answer_of_other_cell(const Route& route, const Call& call) try {
+  const cluster::CellNumber cell = cell_of_job(call, call.job);
+  return cell == 0 ? std::nullopt : std::optional(relay_to_cell(call, cell));
+} catch (const Refusal& refusal) {
+  if (route.answer != get_jobs || refusal.code != Code::unavailable) throw;
   return std::nullopt;
 }
 
@@ -147,12 +168,14 @@ struct Server::Impl {
     if (route.answer == nullptr) return compressed(request, web_file(request.path));
 
     Call call{services, request, services.backend.status(), job};
+    if (auto relayed = answer_of_other_cell(route, call)) return compressed(request, std::move(*relayed));
     if (auto relayed = answer_of_keeper(route, call)) return compressed(request, std::move(*relayed));
     const auto make = [&] {
       return compressed(request, route.needs_reports ? answer_from_reports(route, call) : route.answer(call));
     };
     const bool is_of_groups = route.answer == get_jobs && request.query.contains("groups");
-    const auto memory = answer_memory.find(is_of_groups ? kJobsOfGroups : pattern);
+    const bool is_of_cell = (route.answer == get_jobs || route.answer == get_status) && call.is_for_own_cell();
+    const auto memory = answer_memory.find(is_of_groups ? kJobsOfGroups : is_of_cell ? pattern + "?cell" : pattern);
     if (memory == answer_memory.end()) return make();
     call.status = {};  // many may wait, and for long
     return memory->second.answer([&] {

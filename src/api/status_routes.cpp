@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "api/cell_routes.hpp"
 #include "api/credential_health.hpp"
 #include "api/pin_store.hpp"
 #include "api/routes.hpp"
@@ -70,20 +71,6 @@ std::vector<std::string> refusals(const peer::Status& status) {
   return found;
 }
 
-Json peer_json(const peer::PeerState& peer) {
-  return {{"address", peer.address},
-          {"zone", peer.zone},
-          {"live", peer.live},
-          {"ready", peer.ready},
-          {"accepting", peer.accepting},
-          {"disk_full", peer.disk_full},
-          {"draining", peer.draining},
-          {"drained", peer.drained},
-          {"drain_awaits", peer.drain_awaits},
-          {"ledger_member", peer.ledger_member},
-          {"clock_offset_us", peer.clock_offset / kMicrosecond}};
-}
-
 Json job_json(const Call& call, const peer::JobState& job) {
   const auto window = [](WindowId window) { return window == 0 ? Json() : Json(window); };
   Json json{{"job", job.job},
@@ -106,6 +93,20 @@ Json job_json(const Call& call, const peer::JobState& job) {
 
 }  // namespace
 
+Json peer_json(const peer::PeerState& peer) {
+  return {{"address", peer.address},
+          {"zone", peer.zone},
+          {"live", peer.live},
+          {"ready", peer.ready},
+          {"accepting", peer.accepting},
+          {"disk_full", peer.disk_full},
+          {"draining", peer.draining},
+          {"drained", peer.drained},
+          {"drain_awaits", peer.drain_awaits},
+          {"ledger_member", peer.ledger_member},
+          {"clock_offset_us", peer.clock_offset / kMicrosecond}};
+}
+
 Response get_status(const Call& call) {
   const peer::Status& status = call.status;
   Json peers = Json::array(), jobs = Json::array(), counters = Json::object();
@@ -114,28 +115,29 @@ Response get_status(const Call& call) {
   for (const peer::Counter& counter : status.counters) counters[counter.name] = counter.value;
   const peer::Margin margin = peer::margin_of(status);
   const PinStore::Usage pins = call.services.pins.usage();
-  return json_response(
-      {{"self", status.self},
-       {"time_ms", status.time / kMillisecond},
-       {"current", status.current},
-       {"ready", status.ready},
-       {"repairing", status.repairing},
-       {"problems", problems(status)},
-       {"warnings", warnings(call)},
-       {"tolerate", status.redundancy.tolerate()},
-       {"survives", {{"peers", margin.peers}, {"zone", margin.zone}, {"text", peer::describe_margin(status)}}},
-       {"refusals", refusals(status)},
-       {"refused_jobs", status.admission->refused.size()},
-       {"room_for_jobs", status.admission->room ? Json(*status.admission->room) : Json()},
-       {"ledger", status.ledger_state},
-       {"peers", std::move(peers)},
-       {"jobs", std::move(jobs)},
-       {"segments", {{"bytes", status.segment_bytes}, {"budget_bytes", status.segment_budget_bytes}}},
-       {"reports", {{"bytes", status.report_bytes}, {"budget_bytes", status.report_budget_bytes}}},
-       {"incidents", {{"bytes", pins.bytes}, {"budget_bytes", pins.budget_bytes}, {"bundles", pins.bundles}}},
-       {"retained_seconds", status.retained / kSecond},
-       {"written_bytes_per_day", status.written_bytes_per_day},
-       {"counters", std::move(counters)}});
+  Json body = {{"self", status.self},
+               {"time_ms", status.time / kMillisecond},
+               {"current", status.current},
+               {"ready", status.ready},
+               {"repairing", status.repairing},
+               {"problems", problems(status)},
+               {"warnings", warnings(call)},
+               {"tolerate", status.redundancy.tolerate()},
+               {"survives", {{"peers", margin.peers}, {"zone", margin.zone}, {"text", peer::describe_margin(status)}}},
+               {"refusals", refusals(status)},
+               {"refused_jobs", status.admission->refused.size()},
+               {"room_for_jobs", status.admission->room ? Json(*status.admission->room) : Json()},
+               {"ledger", status.ledger_state},
+               {"peers", std::move(peers)},
+               {"jobs", std::move(jobs)},
+               {"segments", {{"bytes", status.segment_bytes}, {"budget_bytes", status.segment_budget_bytes}}},
+               {"reports", {{"bytes", status.report_bytes}, {"budget_bytes", status.report_budget_bytes}}},
+               {"incidents", {{"bytes", pins.bytes}, {"budget_bytes", pins.budget_bytes}, {"bundles", pins.bundles}}},
+               {"retained_seconds", status.retained / kSecond},
+               {"written_bytes_per_day", status.written_bytes_per_day},
+               {"counters", std::move(counters)}};
+  add_cells_to_status(call, body);
+  return json_response(body);
 }
 
 Response post_order(const Call& call) {
@@ -147,6 +149,7 @@ Response post_order(const Call& call) {
   const auto text = [&](const char* name) {
     return body.contains(name) && body[name].is_string() ? body[name].get<std::string>() : "";
   };
+  if (auto passed_on = is_json ? pass_order_on(call, body) : std::nullopt) return std::move(*passed_on);
   if (is_json && text("order") == "objectives" && body.contains("objectives") && body["objectives"].is_string())
     return order_objectives(call, text("job"), text("objectives"));
   const bool accepts = text("order") == "accept" && !text("job").empty();

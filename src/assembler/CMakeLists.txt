@@ -1,1 +1,1 @@
-holdup_module(assembler holdup_cluster)
+holdup_module(assembler holdup_cells)

@@ -51,6 +51,13 @@ Supply supply_of(const cluster::Context& context) {
     supply.live[peer] = health->cpu;
     supply.events += health->events / redundancy.copies();
   }
+  if (const auto& cells = context.ledger().cells) {
+    const auto host = [](const wire::Address& peer) { return peer.substr(0, peer.rfind(':')); };
+    const auto is_here = [&](const auto& cell) {
+      return std::ranges::count(cell.second.peers, host(context.self.peer), host) > 0;
+    };
+    supply.cells = std::max<std::ptrdiff_t>(std::ranges::count_if(cells->all, is_here), 1);
+  }
   int lost = redundancy.tolerate();
   for (const wire::Address& peer : staying) {
     if (redundancy.zones_bind()) lost = std::max(lost, redundancy.in_zone_of(peer, staying));
@@ -106,8 +113,7 @@ wire::Task<> AdmissionControl::keep_list() {
       }
     }
     std::erase_if(refused_, [this](const auto& each) {
-      return context_.loop.now() - each.second.asked_at > kForgetRefusedAfter ||
-             has_place(context_.ledger().job(each.first), context_.open_window());
+      return context_.loop.now() - each.second.asked_at > kForgetRefusedAfter || is_placed(each.first);
     });
     context_.roll.own_health().refuses_jobs = !refused_.empty();
     const cluster::Admission known = refused_.empty() ? cluster::Admission{} : status();
@@ -189,8 +195,9 @@ Admit::Reply AdmissionControl::decide(const Admit& request) {
   const double units = units_of(request.workers == 0 ? kUsualWorkers : request.workers);
   const WindowId backlog = window - std::clamp<WindowId>(request.from, 0, window);
   const double with_backlog = units * std::max(static_cast<double>(backlog) / kShortWaitWindows, 1.0);
-  const bool keeps_backlog = backlog <= kShortWaitWindows ||
-                             (refused_.empty() && (demand_.jobs < options_.assured_jobs || with_backlog <= allowance_));
+  const bool keeps_backlog =
+      backlog <= kShortWaitWindows || (!request.was_refused && refused_.empty() &&
+                                       (demand_.jobs < options_.assured_jobs || with_backlog <= allowance_));
   const Grant& grant = grants_[request.job] = {now, units, keeps_backlog ? 0 : window};
   refused_.erase(request.job);
   if (demand_.jobs++ >= options_.assured_jobs) allowance_ -= keeps_backlog ? with_backlog : units;
@@ -199,19 +206,29 @@ Admit::Reply AdmissionControl::decide(const Admit& request) {
   return {.admitted = true, .earliest = grant.earliest};
 }
 
+bool AdmissionControl::is_placed(const std::string& job) const {
+  const cluster::LedgerState& ledger = context_.ledger();
+  const auto name = ledger.names.find(cluster::stem_of(job));
+  const cluster::CellNumber cell = name == ledger.names.end() ? 0 : name->second->likely_owner();
+  return has_place(ledger.job(job), context_.open_window()) || (cell != 0 && cell != ledger.cells->own);
+}
+
+std::size_t AdmissionControl::room() {
+  survey();
+  const auto left = [](std::size_t most, std::size_t taken) { return most - std::min(most, taken); };
+  const auto by_memory = static_cast<double>(left(most_running_jobs(context_.memory), demand_.running));
+  const double jobs = std::clamp(std::ceil(capacity_.room / units_of(kUsualWorkers)), 0.0, by_memory);
+  return std::max(left(options_.assured_jobs, demand_.jobs), static_cast<std::size_t>(jobs));
+}
+
 cluster::Admission AdmissionControl::status() {
   survey();
   cluster::Admission status{.reason = obstacle()};
-  if (std::isfinite(capacity_.room)) {
-    const auto left = [](std::size_t most, std::size_t taken) { return most - std::min(most, taken); };
-    const auto by_cpu = static_cast<std::size_t>(std::ceil(std::max(capacity_.room, 0.0) / units_of(kUsualWorkers)));
-    status.room = std::max(left(options_.assured_jobs, demand_.jobs),
-                           std::min(by_cpu, left(most_running_jobs(context_.memory), demand_.running)));
-  }
+  if (options_.measure) status.room = room();
   if (status.reason.empty()) status.reason = "it admits new jobs only as fast as it finds room";
   const Nanos now = context_.loop.now();
   for (const auto& [job, refused] : refused_) {
-    if (!has_place(context_.ledger().job(job), context_.open_window())) status.refused[job] = now - refused.since;
+    if (!is_placed(job)) status.refused[job] = now - refused.since;
   }
   return status;
 }

@@ -12,22 +12,7 @@
 
 namespace holdup::assembler {
 
-struct Admit : wire::PeerRequest<102> {
-  std::string job;
-  std::uint32_t workers = 0;  // 0 if it is elastic
-  WindowId from = 0;          // the first window that it has events of
-  WindowId now = 0;           // which the peer that decides may not know
-  MSGPACK_DEFINE(job, workers, from, now)
-
-  struct Reply {
-    bool admitted = false;
-    WindowId earliest = 0;  // if it is: the job may have no window before this one
-    std::string reason;     // if it is not
-    bool waits = false;     // for room
-    bool lasting = false;   // it has waited for seconds
-    MSGPACK_DEFINE(admitted, earliest, reason, waits, lasting)
-  };
-};
+using cluster::Admit;
 
 struct ListRefused : wire::PeerRequest<103> {
   MSGPACK_DEFINE()
@@ -50,6 +35,7 @@ class AdmissionControl {
 
   wire::Task<Admit::Reply> admit(Admit request);
   cluster::Admission status();
+  std::size_t room();  // for jobs of the usual size
 
  private:
   struct Refused {
@@ -66,6 +52,8 @@ class AdmissionControl {
   wire::Address decider() const;
   // Brings what follows `surveyed_at_` up to date, unless it is recent.
   void survey();
+  // Whether the job no longer waits: it has a place here, or in another cell.
+  bool is_placed(const std::string& job) const;
   // Why no job can begin now; empty if one can.
   std::string obstacle() const;
   Admit::Reply decide(const Admit& request);

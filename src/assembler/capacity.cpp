@@ -97,21 +97,24 @@ Capacity capacity_of(const Supply& supply, Demand demand, std::size_t many_jobs)
   const double doubt = kUsualCostDoubt * many / (demand.measured + many);
   const double unit = bare_unit * (1 + events / kEventsInUnit) * (1 + doubt);
   const auto live = static_cast<double>(supply.live.size());
+  const auto cells = static_cast<double>(supply.cells);
   const double target = kMostBusy * std::min(static_cast<double>(supply.survivors) / live, 1.0);
   // Cores that all peers share bear the whole of a new unit's cost, and those of one machine among several a part.
-  const auto within = [&](double size, double busy, double most, double least_part, std::string_view what) {
+  const auto within = [&](double size, double busy, double most, double least_part, double sharers,
+                          std::string_view what) {
     const double cost = unit * std::clamp(busy / std::max(own, unit), least_part / live, 1.0);
     const double expected = busy + cost * demand.committed;
-    return Capacity{.room = (most * size - expected) / cost,
-                    .per_second = std::max(size - expected, 0.0) / cost / kFirstBurstWindows,
+    return Capacity{.room = ((most * size - busy) / sharers + busy - expected) / cost,
+                    .per_second = std::max((size - busy) / sharers + busy - expected, 0.0) / cost / kFirstBurstWindows,
                     .limit = fmt::format("its jobs leave {} {:.0f}% busy, and it admits none beyond {:.0f}%", what,
                                          100 * std::min(expected / size, 1.0), 100 * most)};
   };
-  const Capacity assured = within(fewest_cores, own, kSureShare, live, "the peers");
+  const Capacity assured = within(fewest_cores / cells, own, kSureShare, live, 1, "the peers");
   Capacity least{.room = kUnbounded};
   for (const auto& [peer, use] : supply.live) {
-    const Capacity cores = within(use.cores, use.busy, target, 1, fmt::format("the cores of peer {}", peer));
-    const Capacity loop = within(1, use.loop, target, kLeastLoopPart, fmt::format("the event loop of peer {}", peer));
+    const Capacity cores = within(use.cores, use.busy, target, 1, cells, fmt::format("the cores of peer {}", peer));
+    const Capacity loop =
+        within(1, use.loop, target, kLeastLoopPart, 1, fmt::format("the event loop of peer {}", peer));
     const Capacity either{std::max(cores.room, assured.room),
                           cores.room < assured.room ? assured.per_second * kSureShare : cores.per_second, cores.limit};
     least = std::min({least, either, loop}, [](const auto& a, const auto& b) { return a.room < b.room; });

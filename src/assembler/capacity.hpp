@@ -35,6 +35,7 @@ struct Demand {
 struct Supply {
   std::map<wire::Address, CpuUse> live;
   double events = 0;          // that they take in a second, not counting copies
+  std::size_t cells = 1;      // that run on these peers' hosts, and see the same spare cores
   std::size_t survivors = 0;  // how many would be left after the worst loss that the cluster is to survive
 };
 

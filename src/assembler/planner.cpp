@@ -18,7 +18,8 @@ constexpr std::size_t kSpansPerReply = 16;
 
 }  // namespace
 
-Planner::Planner(cluster::Context& context, const SplitRule& split_rule) : context_(context), split_rule_(split_rule) {
+Planner::Planner(cluster::Context& context, const cells::Routing& routing, const SplitRule& split_rule)
+    : context_(context), routing_(routing), split_rule_(split_rule) {
   context.router.on<wire::Locate>([this](wire::Locate request) { return locate(std::move(request)); });
   scope_.spawn(keep_ahead());
 }
@@ -26,6 +27,14 @@ Planner::Planner(cluster::Context& context, const SplitRule& split_rule) : conte
 wire::Task<wire::Locate::Reply> Planner::locate(wire::Locate request) {
   context_.hearing.note(request.sources, context_.loop.now());
   wire::Locate::Reply reply;
+  if (const auto time = context_.roll.time()) {
+    reply.time = time->now;
+    reply.uncertainty = time->uncertainty;
+  }
+  if (!routing_.is_home(request.job)) {
+    reply.cell = routing_.redirection(request.job);
+    co_return reply;
+  }
   for (auto span = context_.ledger().span_from(request.from); span && reply.spans.size() < kSpansPerReply;
        span = context_.ledger().span_from(span->last + 1)) {
     reply.spans.push_back(*span);
@@ -33,10 +42,6 @@ wire::Task<wire::Locate::Reply> Planner::locate(wire::Locate request) {
   // This peer may be cut off, and the only one that the source knows.
   if (reply.spans.empty() && !context_.ledger().spans.empty())
     reply.spans.push_back(*context_.ledger().spans.rbegin()->second);
-  if (const auto time = context_.roll.time()) {
-    reply.time = time->now;
-    reply.uncertainty = time->uncertainty;
-  }
   const cluster::Job* job = context_.ledger().job(request.job);
   if (job != nullptr) {
     reply.stream = job->record->stream;

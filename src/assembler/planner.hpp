@@ -3,6 +3,7 @@
 #include "assembler/shedder.hpp"
 #include "assembler/splitting.hpp"
 #include "assembler/suspects.hpp"
+#include "cells/routing.hpp"
 #include "cluster/context.hpp"
 
 namespace holdup::assembler {
@@ -14,7 +15,7 @@ class Planner {
   // How far back the first span, or one after an outage, reaches: sources buffer no more than this.
   static constexpr WindowId kReachBackWindows = 300;
 
-  Planner(cluster::Context& context, const SplitRule& split_rule);
+  Planner(cluster::Context& context, const cells::Routing& routing, const SplitRule& split_rule);
 
  private:
   wire::Task<wire::Locate::Reply> locate(wire::Locate request);
@@ -25,6 +26,7 @@ class Planner {
   bool awaits_founders();
 
   cluster::Context& context_;
+  const cells::Routing& routing_;
   SplitRule split_rule_;
   Nanos waited_for_founders_ = 0;
   Shedder shedder_{context_};

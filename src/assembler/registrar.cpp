@@ -36,6 +36,10 @@ constexpr const char* kHoldersInDoubt = "the holders of the job's first windows 
 
 wire::Hello::Reply defer(std::string reason) { return {.status = HelloStatus::retry, .reason = std::move(reason)}; }
 
+wire::Hello::Reply keep_out(const Admit::Reply& decision) {
+  return {.reason = decision.reason, .over_limit = decision.lasting, .unadmitted = decision.waits};
+}
+
 // Reports may outlast the ledger's memory of their job.
 std::optional<store::Published> latest_report(const cluster::Replies<cluster::Recall>& replies, WindowId expired) {
   std::optional<store::Published> last;
@@ -62,8 +66,8 @@ bool is_full(const cluster::Job* job, const wire::Statement& statement) {
 
 }  // namespace
 
-Registrar::Registrar(cluster::Context& context, AdmissionControl& admission)
-    : context_(context), admission_(admission) {
+Registrar::Registrar(cluster::Context& context, AdmissionControl& admission, cells::Routing& routing)
+    : context_(context), admission_(admission), routing_(routing) {
   context.router.on<wire::Hello>([this](wire::Hello request) { return hello(std::move(request)); });
   context.router.on<wire::Introduction>([this](wire::Introduction caller) { return note_refusal(std::move(caller)); });
 }
@@ -83,6 +87,14 @@ wire::Task<wire::Hello::Reply> Registrar::hello(wire::Hello request) {
   } catch (const Error& error) {
     co_return wire::Hello::Reply{.status = HelloStatus::refused, .reason = error.what()};
   }
+  const Admit admit{{}, filing.job, filing.statement.launch.workers, filing.statement.window, 0, request.was_refused};
+  // A launcher's word opens no job.
+  if (!routing_.is_home(filing.job) && (filing.statement.is_own() || routing_.cell_of(filing.job) != 0)) {
+    const cells::PlaceJob placing{{}, admit};
+    const cells::Routing::Route route = co_await routing_.place(placing);
+    if (route.refusal) co_return keep_out(*route.refusal);
+    if (!route.cell.empty()) co_return wire::Hello::Reply{.reason = "the job is in another cell", .cell = route.cell};
+  }
   if (!filing.statement.is_own()) {
     if (!context_.mirror.fresh()) co_return defer("the cluster is not ready");
     if (!is_running(context_.ledger().job(filing.job))) co_return wire::Hello::Reply{.status = HelloStatus::filed};
@@ -93,11 +105,8 @@ wire::Task<wire::Hello::Reply> Registrar::hello(wire::Hello request) {
   }
   if (!has_place(context_.ledger().job(filing.job), context_.open_window())) {
     if (std::string reason = obstacle(filing); !reason.empty()) co_return defer(std::move(reason));
-    const Admit admit{{}, filing.job, filing.statement.launch.workers, filing.statement.window};
     const Admit::Reply decision = co_await admission_.admit(admit);
-    if (!decision.admitted)
-      co_return wire::Hello::Reply{
-          .reason = decision.reason, .over_limit = decision.lasting, .unadmitted = decision.waits};
+    if (!decision.admitted) co_return keep_out(decision);
     filing.earliest = decision.earliest;
   }
   std::string reason = co_await open(filing);
@@ -223,8 +232,9 @@ wire::Task<std::string> Registrar::create(const Filing& filing) {
   const StreamId stream = stream_for(filing.job, now, context_.loop.random());
   const std::optional<wire::Statement> hello = within_reach(filing, stream);
   if (!hello) co_return kHoldersInDoubt;
+  if (!routing_.is_home(filing.job)) co_return "the job is being placed";
   co_await context_.mirror.commit(
-      create_job(context_.ledger(), filing.job, stream, *hello, now, last, filing.earliest));
+      routing_.while_home(create_job(context_.ledger(), filing.job, stream, *hello, now, last, filing.earliest)));
   co_return "";
 }
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "assembler/admission_control.hpp"
+#include "cells/routing.hpp"
 #include "cluster/context.hpp"
 #include "wire/source_protocol.hpp"
 
@@ -15,7 +16,7 @@ namespace holdup::assembler {
 
 class Registrar {
  public:
-  Registrar(cluster::Context& context, AdmissionControl& admission);
+  Registrar(cluster::Context& context, AdmissionControl& admission, cells::Routing& routing);
 
  private:
   struct Filing {
@@ -44,6 +45,7 @@ class Registrar {
 
   cluster::Context& context_;
   AdmissionControl& admission_;
+  cells::Routing& routing_;
   // The jobs for which this peer has a commit under way, and the hellos that wait for it.
   std::map<std::string, std::vector<wire::Promise<bool>>> changing_;
 };

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <iostream>
 
+#include "api/other_cells.hpp"
 #include "api/words.hpp"
 #include "base/parse.hpp"
 #include "cli/race.hpp"
@@ -55,6 +56,10 @@ void add_job_option(CLI::App& app, std::string& job) {
 }
 
 bool tell_if_cut_off(const Json& jobs, const Json& job, api::Windows range) {
+  if (job.value("unavailable", false)) {
+    std::cerr << "holdup: " << api::lost_cell(job.at("cell")) << "; see `holdup status`\n";
+    return true;
+  }
   const Json last = job.value("last", Json());
   if (jobs.value("ready", false) || (!last.is_null() && last >= range.to)) return false;
   std::cerr << "holdup: the peer that answered is not ready, and may lack later reports; see `holdup status`\n";
@@ -154,7 +159,7 @@ void Cluster::with_any_peer(const std::function<void(const api::Client&)>& call)
   } catch (const api::Unreachable&) {
     for (const api::Client& peer : peers_) {
       const auto call_if_running = [&] {
-        peer.get(kStatusPath, kProbePatience);
+        peer.get(std::string(kStatusPath) + "?cell=0", kProbePatience);
         call(peer);
       };
       if (!complaint_from(call_if_running)) return;
@@ -176,10 +181,12 @@ Json Cluster::choose_job(const Json& jobs, const std::string& name) {
   for (const Json& job : list) {
     if (name.empty() ? list.size() == 1 : job.at("job") == name) return job;
     names.push_back(job.at("job"));
-    if (job.at("running")) running.push_back(&job);
+    if (job.at("running") || job.value("unavailable", false)) running.push_back(&job);
     if (job.at("fresh")) fresh.push_back(&job);
   }
-  if (!name.empty()) throw Error(printable(api::no_such_job(name, names)));
+  const Json lacking = jobs.value("lacking_cells", Json::array());
+  const std::string doubt = lacking.empty() ? "" : "; but " + api::lost_cell(lacking.front());
+  if (!name.empty()) throw Error(printable(api::no_such_job(name, names)) + doubt);
   if (names.empty()) throw Error("the cluster has no jobs yet; `holdup synth` starts one");
   if (running.size() == 1) return *running.front();
   if (running.empty() && fresh.size() == 1) return *fresh.front();

@@ -27,7 +27,8 @@ namespace {
 
 struct Options {
   wire::Address address;
-  std::vector<wire::Address> founders;
+  std::vector<wire::Address> founders, cell_seeds;
+  cluster::CellNumber cell = 0;
   std::string bind_host, zone;
   int tolerate = 1;
   assembler::SplitRule split;
@@ -150,7 +151,9 @@ bool run_boot(const Options& options, const MemoryBudget& memory) {
                    .split = options.split,
                    .early_answers = options.early_answers,
                    .on_present = std::bind_front(&api::Present::add, present),
-                   .measure_cpu = [&] { return meter.read(runtime.loop().now(), ledger->status().pid); }},
+                   .measure_cpu = [&] { return meter.read(runtime.loop().now(), ledger->status().pid); },
+                   .cell = options.cell,
+                   .cell_seeds = options.cell_seeds},
                   runtime.loop(), runtime.network(), router, *ledger, segments, reports);
   PeerBackend backend(runtime, node, *ledger, reports);
   backend.present = present;
@@ -167,6 +170,11 @@ bool run_boot(const Options& options, const MemoryBudget& memory) {
 
 int run_peer(const Options& options) {
   if (options.founders.size() < 3) throw Error("--founders must name at least three peers");
+  if (options.cell > 1 && options.cell_seeds.empty()) throw Error("--cell needs --join, with peers of another cell");
+  for (const wire::Address& seed : options.cell_seeds) {
+    wire::endpoint(seed);
+    if (std::ranges::count(options.founders, seed) > 0) throw Error("--join must name peers of another cell");
+  }
   start_logging(options.address);
   catch_interrupts();
   const MemoryBudget memory = choose_budget(options.memory_bytes);
@@ -210,6 +218,11 @@ Command::Action setup(CLI::App& app) {
   app.add_option("--zone", options->zone, "Its zone or rack; with three zones, any one may be lost")->check(check_zone);
   app.add_option("--tolerate", options->tolerate, "How many peers may fail at once; 2 needs five peers [1]")
       ->check(CLI::Range(1, wire::kMostTolerated));
+  CLI::Option* cell = app.add_option("--cell", options->cell, "Its cell's number, in a cluster of several")
+                          ->check(CLI::Range(cluster::CellNumber{1}, cluster::kMostCells));
+  app.add_option("--join", options->cell_seeds, "Peers of another cell, through which its cell joins the cluster")
+      ->delimiter(',')
+      ->needs(cell);
   app.add_option("--listen", options->bind_host, "The interface to listen on, if not the address's host");
   app.add_option("--credentials", options->credentials, "The peers' directory from `holdup credentials`");
   add_budget(app, "--memory-bytes", options->memory_bytes,

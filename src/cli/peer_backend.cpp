@@ -123,6 +123,16 @@ std::string PeerBackend::early_answer(const std::string& job, WindowId after) {
   return wire::run_blocking(loop_, scope_, [this, job, after] { return node_.early_answer(job, after); });
 }
 
+cluster::CellNumber PeerBackend::cell_of(const std::string& job) {
+  return wire::run_blocking(loop_, scope_,
+                            [this, job]() -> wire::Task<cluster::CellNumber> { co_return node_.cell_of(job); });
+}
+
+std::vector<std::string> PeerBackend::names_in(cluster::CellNumber cell) {
+  return wire::run_blocking(loop_, scope_,
+                            [this, cell]() -> wire::Task<std::vector<std::string>> { co_return node_.names_in(cell); });
+}
+
 analysis::WindowSpec PeerBackend::spec_of(const store::Published& report) {
   return unpack<cluster::Manifest>(report.manifest).spec;
 }

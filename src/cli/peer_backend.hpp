@@ -23,6 +23,8 @@ class PeerBackend : public api::Backend {
   std::string early_answer(const std::string& job, WindowId after) override;
   analysis::WindowSpec spec_of(const store::Published& report) override;
   std::optional<store::Published> set_aside_in(const store::Published& report) override;
+  cluster::CellNumber cell_of(const std::string& job) override;
+  std::vector<std::string> names_in(cluster::CellNumber cell) override;
   void note_pins(const peer::PinState& pins) override;
   std::vector<Blob> load(const store::Published& report, SliceId slice, peer::Purpose purpose) override;
   std::vector<Blob> load_part(const store::Published& report, SliceId slice,

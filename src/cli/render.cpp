@@ -389,6 +389,11 @@ std::string render_latest(const Terminal& terminal, const Json& job, const Json&
 
 std::string render_stale(const Terminal& terminal, const Json& job, Nanos now) {
   const std::string name = text(job, "job");
+  if (job.value("unavailable", false)) {
+    return terminal.paragraph(Style::warning,
+                              fmt::format("Cannot tell: job '{}' is in {}", name, text(job, "waiting_for"))) +
+           terminal.paragraph(Style::plain, "`holdup status` names that cell's peers.");
+  }
   if (!job.value("admitted", true)) {
     return terminal.paragraph(Style::warning, fmt::format("Cannot tell: job '{}' has not been admitted", name)) +
            terminal.paragraph(Style::plain, "It is running unwatched, and will be admitted once there is room.");

@@ -29,11 +29,26 @@ Table::Cell peer_state(const Json& peer) {
 
 Table peers_table(const Json& status) {
   const auto has_zone = [](const Json& peer) { return !peer.value("zone", "").empty(); };
-  Table table({"PEER", "STATE", "LEDGER", "CLOCK", std::ranges::any_of(status.at("peers"), has_zone) ? "ZONE" : ""});
+  const bool has_zones = std::ranges::any_of(status.at("peers"), has_zone);
+  Table table({"PEER", "STATE", "LEDGER", "CLOCK", has_zones ? "ZONE" : "", status.contains("cells") ? "CELL" : ""});
   for (const Json& peer : status.at("peers")) {
     table.add({peer.value("address", ""), peer_state(peer), peer.at("ledger_member") ? "member" : "",
                peer.at("live") ? format_duration(peer.value("clock_offset_us", Nanos{}) * kMicrosecond) : "",
-               peer.value("zone", "")});
+               peer.value("zone", ""), peer.contains("cell") ? peer.at("cell").dump() : ""});
+  }
+  return table;
+}
+
+Table cells_table(const Json& status) {
+  Table table({"CELL", "STATE", "RUNNING JOBS", "ROOM FOR"});
+  for (const Json& cell : status.at("cells")) {
+    const auto number = [&](const char* name) {
+      return cell.value(name, Json()).is_null() ? "" : cell.at(name).dump();
+    };
+    const Table::Cell state = !cell.at("answers") ? Table::Cell("does not answer", Style::alarm)
+                              : cell.at("joined") ? Table::Cell("ready", Style::good)
+                                                  : Table::Cell("joining", Style::warning);
+    table.add({number("cell"), state, number("running_jobs"), number("room_for_jobs")});
   }
   return table;
 }
@@ -115,6 +130,7 @@ std::string render(const Json& status, const Options& options) {
     text += terminal.paragraph(Style::plain, printable(status.at("survives").value("text", "")));
   for (const Json& refusal : status.value("refusals", Json::array()))
     text += terminal.paragraph(Style::warning, "Refused: " + printable(refusal.get<std::string>()));
+  if (status.contains("cells")) text += '\n' + cells_table(status).render(terminal);
   text += '\n' + peers_table(status).render(terminal);
   if (!status.at("jobs").empty()) text += '\n' + render_jobs(status, terminal, options.all_jobs);
   text += '\n' + storage_table(status).render(terminal);

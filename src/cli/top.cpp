@@ -110,6 +110,7 @@ std::string recent_past(const Terminal& terminal, Cluster& cluster, const Json& 
 
 // What is wrong with a job, in a word or two; empty if nothing is.
 std::string trouble_of(const Json& job, Nanos now) {
+  if (job.value("unavailable", false)) return "its cell does not answer";
   if (!job.value("admitted", true)) return "refused";
   for (const char* down : {"silent", "failed"}) {
     if (job.value(down, false) && window_at(now) - job.at("last").get<WindowId>() < api::HarmClock::kDownWindows)

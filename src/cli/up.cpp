@@ -10,6 +10,7 @@
 #include "base/error.hpp"
 #include "cli/command.hpp"
 #include "cli/peer_memory.hpp"
+#include "cluster/cells.hpp"
 #include "ledger/child_process.hpp"
 #include "ledger/system.hpp"
 #include "traces/output.hpp"
@@ -32,12 +33,13 @@ constexpr auto kStopTimeout = 5s;
 constexpr auto kPollEvery = 20ms;
 
 struct Options {
-  int peers = 0;  // 0 for as few as the other options allow
-  int zones = 0, tolerate = 1;
+  int peers = 0;  // in each cell; 0 for as few as the other options allow
+  int zones = 0, tolerate = 1, cells = 1;
   int port = 7420;
   fs::path directory, credentials;
   std::map<std::string, std::string> for_peers;  // options that are passed on, if given
 
+  int all_peers() const { return cells * peers; }
   int founders() const { return wire::holders_to_tolerate(tolerate); }
 };
 
@@ -72,6 +74,7 @@ class Interrupts {
 struct Peer {
   wire::Address address;
   std::string url, zone;
+  int cell = 1;
   fs::path directory, log;
   std::vector<std::string> argv;
   std::unique_ptr<ledger::ChildProcess> process;
@@ -92,7 +95,7 @@ class LocalCluster {
   wire::Address address(int peer) const {
     return fmt::format("{}:{}", kHost, options_.port + peer * wire::kPortsPerPeer);
   }
-  std::string addresses(int peers) const;
+  std::string addresses(int peers, int first = 0) const;
   Peer describe(int index) const;
   void check_resumable() const;
   bool is_ready(const Peer& peer) const;
@@ -105,7 +108,7 @@ class LocalCluster {
 
 LocalCluster::LocalCluster(Options options)
     : options_(std::move(options)), credentials_(wire::Credentials::load(options_.credentials)) {
-  wire::endpoint(address(options_.peers - 1));
+  wire::endpoint(address(options_.all_peers() - 1));
   if (options_.directory.empty()) options_.directory = default_directory(options_.port);
   if (fs::create_directories(options_.directory)) fs::permissions(options_.directory, fs::perms::owner_all);
   options_.directory = fs::canonical(options_.directory);
@@ -115,13 +118,14 @@ LocalCluster::LocalCluster(Options options)
   }
   check_resumable();
   try {
-    for (int i = 0; i < options_.peers * wire::kPortsPerPeer; ++i) ledger::check_listenable(kHost, options_.port + i);
+    for (int i = 0; i < options_.all_peers() * wire::kPortsPerPeer; ++i)
+      ledger::check_listenable(kHost, options_.port + i);
   } catch (const Error& error) {
     throw Error(fmt::format("{}. Stop what is using it, or choose other ports with --port", error.what()));
   }
   check_writable(options_.directory / "cluster.json", traces::FileKind::cluster_description);
   fs::remove(options_.directory / "cluster.json");
-  for (int i = 0; i < options_.peers; ++i) peers_.push_back(describe(i));
+  for (int i = 0; i < options_.all_peers(); ++i) peers_.push_back(describe(i));
 }
 
 LocalCluster::~LocalCluster() {
@@ -135,9 +139,9 @@ LocalCluster::~LocalCluster() {
   }
 }
 
-std::string LocalCluster::addresses(int peers) const {
-  std::string list = address(0);
-  for (int i = 1; i < peers; ++i) list.append(",").append(address(i));
+std::string LocalCluster::addresses(int peers, int first) const {
+  std::string list = address(first);
+  for (int i = 1; i < peers; ++i) list.append(",").append(address(first + i));
   return list;
 }
 
@@ -149,11 +153,18 @@ Peer LocalCluster::describe(int index) const {
   peer.argv = {fs::read_symlink("/proc/self/exe"), "peer"};
   std::map<std::string, std::string> options = options_.for_peers;
   if (options["--memory-bytes"].empty()) {
-    options["--memory-bytes"] = std::to_string(std::max(available_memory() / options_.peers, MemoryBudget::kLeast));
+    options["--memory-bytes"] =
+        std::to_string(std::max(available_memory() / options_.all_peers(), MemoryBudget::kLeast));
   }
   options["--address"] = peer.address;
-  options["--founders"] = addresses(options_.founders());
-  if (options_.zones > 0) options["--zone"] = peer.zone = fmt::format("zone-{}", index % options_.zones + 1);
+  options["--founders"] = addresses(options_.founders(), index - index % options_.peers);
+  peer.cell = index / options_.peers + 1;
+  if (options_.cells > 1) {
+    options["--cell"] = std::to_string(peer.cell);
+    options["--join"] = addresses(options_.founders(), peer.cell == 1 ? options_.peers : 0);
+  }
+  if (options_.zones > 0)
+    options["--zone"] = peer.zone = fmt::format("zone-{}", index % options_.peers % options_.zones + 1);
   if (options_.tolerate > 1) options["--tolerate"] = std::to_string(options_.tolerate);
   options["--dir"] = peer.directory;
   if (credentials_) options["--credentials"] = credentials_->directory();
@@ -169,10 +180,10 @@ void LocalCluster::check_resumable() const {
   for (const auto& entry : fs::directory_iterator(options_.directory)) {
     if (entry.is_directory() && fs::exists(entry.path() / "ledger")) found.insert(entry.path());
   }
-  for (int i = 0; i < options_.peers; ++i) found.erase(describe(i).directory);
+  for (int i = 0; i < options_.all_peers(); ++i) found.erase(describe(i).directory);
   if (!found.empty()) {
     throw Error(
-        fmt::format("{} belongs to a cluster with other ports or more peers. Give the same --port and --peers "
+        fmt::format("{} belongs to a cluster with other ports or more peers. Give the same --port, --peers and --cells "
                     "as before, or another --dir",
                     found.begin()->string()));
   }
@@ -182,8 +193,11 @@ bool LocalCluster::is_ready(const Peer& peer) const {
   if (const auto exit = peer.process->exit())
     throw Error(fmt::format("peer {} {}: {}", peer.address, exit->describe(), exit->last_line));
   try {
-    api::Client(peer.address, credentials_).get("/readyz", 1s);
-    return true;
+    const api::Client client(peer.address, credentials_);
+    client.get("/readyz", 1s);
+    if (options_.cells == 1) return true;
+    const auto cells = nlohmann::json::parse(client.get("/api/v1/status?cell=0", 1s)).value("cells", nlohmann::json());
+    return std::ranges::count_if(cells, [](const auto& cell) { return cell.at("joined") == true; }) == options_.cells;
   } catch (const Error&) {
     return false;
   }
@@ -206,11 +220,12 @@ bool LocalCluster::start(const Interrupts& interrupts) {
 }
 
 void LocalCluster::announce() const {
-  nlohmann::ordered_json description = {{"cluster", addresses(options_.peers)}};
+  nlohmann::ordered_json description = {{"cluster", addresses(options_.all_peers())}};
   for (const Peer& peer : peers_) {
     description["peers"].push_back({{"pid", peer.process->pid()},
                                     {"url", peer.url},
                                     {"zone", peer.zone},
+                                    {"cell", peer.cell},
                                     {"dir", peer.directory},
                                     {"argv", peer.argv}});
   }
@@ -218,8 +233,8 @@ void LocalCluster::announce() const {
 
   fmt::print("{} peers are ready. Their data and logs are in {}\n\nIn another terminal:\n", peers_.size(),
              options_.directory.string());
-  if (addresses(kLeastPeers) != wire::kDefaultCluster)
-    fmt::print("  export HOLDUP_CLUSTER={}\n", addresses(kLeastPeers));
+  const std::string seeds = addresses(options_.cells > 1 ? options_.all_peers() : kLeastPeers);
+  if (seeds != wire::kDefaultCluster) fmt::print("  export HOLDUP_CLUSTER={}\n", seeds);
   if (!options_.credentials.empty())
     fmt::print("  export HOLDUP_CREDENTIALS='{}'\n", fs::absolute(options_.credentials).string());
   fmt::print(
@@ -254,6 +269,8 @@ Command::Action setup(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   app.add_option("--peers", options->peers, "How many peers [3, or as many as the next two options need]")
       ->check(CLI::Range(kLeastPeers, kMaxPorts / wire::kPortsPerPeer));
+  app.add_option("--cells", options->cells, "How many cells, each with so many peers and its own ledger [1]")
+      ->check(CLI::Range(1, static_cast<int>(cluster::kMostCells)));
   app.add_option("--zones", options->zones, "Deal the peers to so many zones; with three, any one may be lost")
       ->check(CLI::Range(1, kMaxPorts / wire::kPortsPerPeer));
   app.add_option("--tolerate", options->tolerate, "How many peers may fail at once; 2 needs five peers [1]")

@@ -4,9 +4,30 @@
 #include <optional>
 #include <string>
 
+#include "base/pack.hpp"
 #include "base/units.hpp"
+#include "wire/network.hpp"
 
 namespace holdup::cluster {
+
+// Asks for a place in the cluster (assembler/admission_control.hpp).
+struct Admit : wire::PeerRequest<102> {
+  std::string job;
+  std::uint32_t workers = 0;  // 0 if it is elastic
+  WindowId from = 0;          // the first window that it has events of
+  WindowId now = 0;           // which the peer that decides may not know
+  bool was_refused = false;   // perhaps by another cell
+  MSGPACK_DEFINE(job, workers, from, now, was_refused)
+
+  struct Reply {
+    bool admitted = false;
+    WindowId earliest = 0;  // if it is: the job may have no window before this one
+    std::string reason;     // if it is not
+    bool waits = false;     // for room
+    bool lasting = false;   // it has waited for seconds
+    MSGPACK_DEFINE(admitted, earliest, reason, waits, lasting)
+  };
+};
 
 // What a peer can tell of the cluster's room for jobs.
 struct Admission {

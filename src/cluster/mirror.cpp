@@ -46,8 +46,12 @@ void apply_write(LedgerState& state, Mirror::Change& change, const ledger::Write
   const auto [kind, rest] = split(write.key);
   if (kind == keys::kRetention && write.value) state.retention = read<Retention>(write);
   if (kind == "claims") put(state.name_claims, rest, write);
+  if (kind == "name") {
+    put(state.names, rest, write);
+    state.names_revision = std::max(state.names_revision, write.revision);
+  }
   // These concern no job's work.
-  if (kind == keys::kRetention || kind == "retired" || kind == "stream" || kind == "claims") return;
+  if (kind == keys::kRetention || kind == "retired" || kind == "stream" || kind == "claims" || kind == "name") return;
   const auto job = [&](const std::string& name) -> Job& { return state.jobs[*change.jobs.insert(name).first]; };
   change.beyond_jobs |= kind != "job" && kind != "sources" && kind != "head" && kind != "manifest" && kind != "report";
   if (kind == keys::kFormat) {
@@ -64,6 +68,8 @@ void apply_write(LedgerState& state, Mirror::Change& change, const ledger::Write
     state.restored_through = unpack<WindowId>(write.value.value());
   } else if (kind == keys::kKeeping && write.value) {
     state.keeping = read<Keeping>(write);
+  } else if (kind == keys::kCells) {
+    state.cells = read<Cells>(write);
   } else if (kind == "peer") {
     put(state.peers, rest, write);
   } else if (kind == "span") {

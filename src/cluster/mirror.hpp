@@ -5,6 +5,7 @@
 #include <memory>
 #include <set>
 
+#include "cluster/cells.hpp"
 #include "cluster/keeping.hpp"
 #include "cluster/manifest.hpp"
 #include "cluster/name_claims.hpp"
@@ -63,6 +64,9 @@ struct LedgerState {
   std::map<WindowId, Ref<wire::Span>> spans;  // by first window
   std::map<std::string, Job> jobs;
   std::map<std::string, Ref<NameClaims>> name_claims;
+  Ref<Cells> cells;                              // null while the cluster has only this cell
+  std::map<std::string, Ref<NameRecord>> names;  // by stem
+  ledger::Revision names_revision = 0;           // at which one was last written
   Ref<Retention> retention = std::make_shared<Stored<Retention>>();
   Ref<Keeping> keeping = std::make_shared<Stored<Keeping>>();
 

@@ -37,7 +37,7 @@ ledger::Transaction storing(const std::string& name, const cluster::Stored<clust
 
 }  // namespace
 
-Namer::Namer(cluster::Context& context) : context_(context) {
+Namer::Namer(cluster::Context& context, cells::Routing& routing) : context_(context), routing_(routing) {
   context.router.on<wire::ClaimName>([this](wire::ClaimName request) { return claim(std::move(request)); });
   scope_.spawn(sweep());
 }
@@ -62,6 +62,12 @@ wire::Task<wire::ClaimName::Reply> Namer::claim(wire::ClaimName request) {
   segment::check_given_name(request.job, "the job's name");
   if (request.job.size() + kLongestSuffix > kMaxNameBytes) co_return wire::ClaimName::Reply{request.job};
   if (!context_.mirror.fresh() || context_.open_window() == 0) co_return {.reason = "the cluster is not ready"};
+  if (!routing_.is_home(request.job)) {
+    const cells::PlaceJob placing{.job{.job = request.job}, .admits = false};
+    const cells::Routing::Route route = co_await routing_.place(placing);
+    if (route.refusal) co_return {.reason = route.refusal->reason};
+    if (!route.cell.empty()) co_return {.reason = "the job is in another cell", .cell = route.cell};
+  }
 
   cluster::Stored<cluster::NameClaims> claims = claims_to(request.job);
   const std::uint64_t program = hash(request.program), launch = request.run.empty() ? program : hash(request.run);

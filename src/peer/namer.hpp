@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "cells/routing.hpp"
 #include "cluster/context.hpp"
 #include "wire/source_protocol.hpp"
 
@@ -11,7 +12,7 @@ namespace holdup::peer {
 
 class Namer {
  public:
-  explicit Namer(cluster::Context& context);
+  Namer(cluster::Context& context, cells::Routing& routing);
 
  private:
   wire::Task<wire::ClaimName::Reply> claim(wire::ClaimName request);
@@ -23,6 +24,7 @@ class Namer {
   wire::Task<> sweep();
 
   cluster::Context& context_;
+  cells::Routing& routing_;
   std::set<std::string> deciding_;
   wire::Scope scope_;
 };

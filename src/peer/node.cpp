@@ -72,8 +72,9 @@ struct Node::Impl {
         member_votes(options.member_votes),
         disk_passes_probe(options.disk_passes_probe),
         context(options.address, loop, network, router, ledger, options.memory, options.crash_file),
-        planner(context, options.split),
         admission(context, {options.measure_cpu, options.assured_jobs}),
+        cells(context, {options.cell, options.cell_seeds, [this] { return admission.room(); }}),
+        planner(context, routing, options.split),
         padder(context, ledger),
         keeper(context, assembler.gate(), bodies, options.early_answers, options.on_present),
         steward(context, options.fleet_above),
@@ -219,15 +220,17 @@ struct Node::Impl {
                         [this] { return archive.carries_ledger(); }};
 
   cluster::Bodies bodies{context, reports};
-  assembler::Planner planner;
   assembler::AdmissionControl admission;
-  assembler::Registrar registrar{context, admission};
+  cells::Membership cells;
+  cells::Routing routing{context, cells, std::bind_front(&assembler::AdmissionControl::admit, &admission)};
+  assembler::Planner planner;
+  assembler::Registrar registrar{context, admission, routing};
   assembler::Assembler assembler{
       context, {bodies, segments, [this](cluster::SliceManifest slice) { return exchange.load(std::move(slice)); }}};
   assembler::Janitor janitor{context};
   assembler::LogPadder padder;
   early::Keeper keeper;
-  Namer namer{context};
+  Namer namer{context, routing};
 
   Steward steward;
   Archive archive{context, reports, bodies};
@@ -264,6 +267,7 @@ Status Node::status(bool with_jobs) {
   for (const auto& [peer, record] : context.ledger().peers) {
     if (record->duty != cluster::Duty::removed) status.peers.push_back(impl_->describe(peer, *record));
   }
+  status.cells = impl_->cells.view();
   status.keeping = context.ledger().keeping;
   if (with_jobs) {
     status.jobs.reserve(context.ledger().jobs.size());
@@ -296,6 +300,19 @@ bool Node::is_displaced() const { return impl_->context.mirror.fresh() && impl_-
 
 wire::Task<std::string> Node::early_answer(std::string job, WindowId after) {
   return impl_->keeper.answer(std::move(job), after);
+}
+
+cluster::CellNumber Node::cell_of(const std::string& job) const { return impl_->routing.cell_of(job); }
+
+std::vector<std::string> Node::names_in(cluster::CellNumber cell) const {
+  constexpr std::size_t kMostListed = 16'384;
+  std::multimap<ledger::Revision, const std::string*, std::greater<>> newest;
+  for (const auto& [stem, record] : impl_->context.ledger().names) {
+    if (record->owner == cell) newest.emplace(record->revision, &stem);
+  }
+  std::vector<std::string> names;
+  for (const auto& [revision, stem] : newest | std::views::take(kMostListed)) names.push_back(*stem);
+  return names;
 }
 
 Retrieval& Node::retrieval() { return impl_->retrieval; }

@@ -46,6 +46,8 @@ class Node {
     std::optional<std::uint64_t> least_shed_weight;  // in place of cluster::kLeastShedWeight
     std::function<CpuUse()> measure_cpu;             // these two as in assembler::AdmissionControl
     std::size_t assured_jobs = kFleetAbove;
+    cluster::CellNumber cell = 0;  // these two as in cells::Membership
+    std::vector<wire::Address> cell_seeds;
   };
 
   Node(Options options, wire::Loop& loop, wire::Network& network, wire::Router& router, ledger::Ledger& ledger,
@@ -62,6 +64,8 @@ class Node {
   void note_pins(PinState pins);
   wire::Task<bool> retire_pins(std::vector<std::string> names);           // see api::Backend
   wire::Task<std::string> early_answer(std::string job, WindowId after);  // likewise
+  cluster::CellNumber cell_of(const std::string& job) const;              // these two as in api::Backend
+  std::vector<std::string> names_in(cluster::CellNumber cell) const;
   Retrieval& retrieval();
   // These throw Error; see api::Backend.
   void check(Order order, const wire::Address& peer) const;

@@ -9,6 +9,7 @@
 
 #include "base/units.hpp"
 #include "cluster/admission.hpp"
+#include "cluster/cells.hpp"
 #include "cluster/keeping.hpp"
 #include "cluster/redundancy.hpp"
 
@@ -93,7 +94,8 @@ struct Status {
   cluster::Redundancy redundancy;
   std::shared_ptr<const cluster::Keeping> keeping = std::make_shared<cluster::Keeping>();
   std::shared_ptr<const cluster::Admission> admission = std::make_shared<cluster::Admission>();  // with `jobs`
-  std::vector<std::string> awaited_backups;                                                      // see restoration.hpp
+  cluster::CellsView cells;
+  std::vector<std::string> awaited_backups;  // see restoration.hpp
 
   // Whether this peer keeps the job's reports.
   bool serves(const std::string& job) const { return keeping->serves(self, job); }

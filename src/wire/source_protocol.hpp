@@ -4,6 +4,9 @@
 // to its slice's holders. Either is acknowledged once a quorum of them has answered `stored`. statement.hpp says
 // what hellos, watermarks and goodbyes mean.
 //
+// In a cluster of several cells, a reply's `cell` names peers of the one that has the job. The source asks those from
+// then on, and its seeds again only while none of them answers. Only that cell tells it of spans.
+//
 // A job keeps its library through every upgrade of the peers. So these messages, the statements, the spans and the way
 // in which a span places a job never change: a field keeps its position and its meaning, and new fields go at the end,
 // with a default that means what their absence did. A library that can do something new says so in a new field, and
@@ -50,7 +53,8 @@ struct ClaimName {
     std::string job;        // the name to use from now on; empty for "not now"
     std::string reason;     // if there is none
     bool is_first = false;  // no other process of the launch has been told it
-    MSGPACK_DEFINE(job, reason, is_first)
+    std::vector<Address> cell;
+    MSGPACK_DEFINE(job, reason, is_first, cell)
   };
 };
 
@@ -76,8 +80,9 @@ struct Hello {
   static constexpr Role kRole = Role::source;
   static constexpr Nanos kPatience = 800 * kMillisecond;  // a peer that can answer at all does so within this
   std::string job;
-  std::vector<Blob> blobs;  // one: a hello or a goodbye, in an envelope for its own `window`
-  MSGPACK_DEFINE(job)
+  std::vector<Blob> blobs;   // one: a hello or a goodbye, in an envelope for its own `window`
+  bool was_refused = false;  // it has been told that there is no room, and has given its earlier events up
+  MSGPACK_DEFINE(job, was_refused)
 
   struct Reply {
     HelloStatus status = HelloStatus::retry;
@@ -90,7 +95,8 @@ struct Hello {
     bool over_limit = false;  // with `retry`: the job does not fit, so its user should be told at once
     bool unadmitted =
         false;  // with `retry`: thousands of jobs may be waiting for room, so ask again only after a while
-    MSGPACK_DEFINE(status, stream, window, reason, over_limit, unadmitted)
+    std::vector<Address> cell;  // with `retry`
+    MSGPACK_DEFINE(status, stream, window, reason, over_limit, unadmitted, cell)
   };
 };
 
@@ -114,7 +120,8 @@ struct Locate {
     SliceId open_from = 0;  // earlier slices are sealed
     // Sources of the job on the caller's machine, with their process ids. The caller states which have exited.
     std::map<SourceId, std::int32_t> suspects;
-    MSGPACK_DEFINE(time, uncertainty, spans, stream, open_from, suspects)
+    std::vector<Address> cell;
+    MSGPACK_DEFINE(time, uncertainty, spans, stream, open_from, suspects, cell)
   };
 };
 

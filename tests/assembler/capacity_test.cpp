@@ -28,6 +28,13 @@ TEST(Capacity, LeavesRoomForTheLossOfAPeerWhetherOrNotThePeersShareTheirCores) {
   EXPECT_NEAR(jobs_in(steady({.cores = 12, .busy = 3, .own = 1}, 300).first, demand), 325, 30);
 }
 
+TEST(Capacity, IsDividedAmongTheCellsOfOneMachine) {
+  auto [supply, demand] = steady({.cores = 32, .busy = 9, .own = 1}, 300);
+  const double alone = jobs_in(supply, demand);
+  supply.cells = 3;
+  EXPECT_NEAR(jobs_in(supply, demand), alone / 3, 1);
+}
+
 TEST(Capacity, IsBoundByTheEventLoopWhateverTheCores) {
   const auto [supply, demand] = steady({.cores = 64, .busy = 3, .own = 3, .loop = 0.6}, 1000);
   EXPECT_LT(jobs_in(supply, demand), 0);

@@ -109,6 +109,7 @@ class Peer:
     def __init__(self, address: str, entry: Json, credentials: Path | None) -> None:
         self.address = address
         self.url: str = entry["url"]
+        self.cell: int = entry.get("cell", 1)
         self.directory = Path(entry["dir"])
         self.argv: list[str] = entry["argv"]
         self.pid: int | None = entry["pid"]
@@ -199,6 +200,7 @@ class Cluster:
         port: int | None = None,
         credentials: Path | None = None,
         binary: Path = BINARY,
+        cells: int = 1,
     ) -> None:
         self.directory = directory
         self.peers: list[Peer] = []
@@ -207,7 +209,8 @@ class Cluster:
         if self._credentials:
             self.environment["HOLDUP_CREDENTIALS"] = str(self._credentials)
         self._children: list[subprocess.Popen[str]] = []
-        first_port = port or free_ports(peers * PORTS_PER_PEER)
+        first_port = port or free_ports(cells * peers * PORTS_PER_PEER)
+        options = [*options, "--cells", str(cells)] if cells > 1 else options
         self._up = self.start("up", "--peers", peers, "--dir", directory, "--port", first_port, *options, binary=binary)
 
     def __enter__(self) -> Cluster:

@@ -20,7 +20,7 @@ from history import Json  # noqa: E402
 from hosts import ISOLATE, shell, why_unavailable  # noqa: E402
 from scenario import SCENARIOS  # noqa: E402
 
-for subject in "peer membership change source launch ledger pin limit busy load memory kept upgrade zone".split():
+for subject in "peer membership change source launch ledger pin limit busy load memory kept upgrade zone cell".split():
     importlib.import_module(f"{subject}_faults")
 importlib.import_module("soak")
 
@@ -31,7 +31,11 @@ def why_skipped(name: str) -> str:
 
 def is_for_samples(name: str) -> bool:
     scenario = SCENARIOS[name]
-    return not (scenario.quick or scenario.alone) and scenario.script.__module__ not in ("soak", "upgrade_faults")
+    return not (scenario.quick or scenario.alone) and scenario.script.__module__ not in (
+        "soak",
+        "upgrade_faults",
+        "cell_faults",
+    )
 
 
 def play_apart(name: str, directory: Path, seed: int, timed: bool) -> Json:

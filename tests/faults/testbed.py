@@ -33,6 +33,7 @@ class Setup:
     options: Sequence[str] = ()  # of `holdup peer`
     hosts: bool = False  # each peer has its own network namespace and file system, and uses TLS
     zones: str = ""  # a letter for each peer
+    two_cells: bool = False  # of three peers each
     program: Callable[[], Path] = lambda: BINARY  # of the release that peers and sources start with
 
 
@@ -69,7 +70,11 @@ class Bed:
         number = len(self.peers)
         directory, address = self.directory / f"peer-{number}", self._addresses[number]
         argv = [*shimmed(Path(f"{directory}.shim")), str(self.setup.program()), "peer", f"--address={address}"]
-        argv += [f"--dir={directory}", f"--founders={','.join(self._addresses[:3])}", *self.setup.options]
+        cells = [",".join(self._addresses[:3]), ",".join(self._addresses[3:6])]
+        cell = number // 3 if self.setup.two_cells else 0
+        argv += [f"--dir={directory}", f"--founders={cells[cell]}", *self.setup.options]
+        if self.setup.two_cells:
+            argv += [f"--cell={cell + 1}", f"--join={cells[1 - cell]}"]
         if self.setup.zones:
             argv.append(f"--zone={self.setup.zones[number]}")
         if self.setup.hosts:

@@ -58,3 +58,18 @@ def test_an_options_value_stays_text(value: str) -> None:
     documents = yaml.safe_load_all(render(f"options.listen={value}").stdout)
     (peers,) = (document for document in documents if document and document["kind"] == "StatefulSet")
     assert f"--listen={value}" in peers["spec"]["template"]["spec"]["containers"][0]["args"]
+
+
+def test_each_cell_has_its_own_founders_and_the_first_keeps_its_names() -> None:
+    def arguments(*values: str) -> dict[str, dict[str, str]]:
+        sets = [each for each in yaml.safe_load_all(render(*values).stdout) if each and each["kind"] == "StatefulSet"]
+        words = {each["metadata"]["name"]: each["spec"]["template"]["spec"]["containers"][0]["args"] for each in sets}
+        return {name: dict(word.split("=", 1) for word in its[1:]) for name, its in words.items()}
+
+    ((name, alone),) = arguments().items()
+    first, second, third = (cells := arguments("cells=3")).values()
+    assert list(cells) == [name, f"{name}-cell2", f"{name}-cell3"]
+    assert first == alone | {"--cell": "1", "--join": second["--founders"]}
+    assert (second["--cell"], third["--cell"]) == ("2", "3")
+    assert second["--join"] == third["--join"] == first["--founders"]
+    assert third["--founders"].startswith(f"{name}-cell3-0.")

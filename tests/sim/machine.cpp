@@ -16,6 +16,8 @@ peer::Node::Options options_of(const Machine& machine, const Loop& loop) {
   peer::Node::Options options{machine.address, machine.settings.memory};
   options.zone = machine.place.zone;
   options.tolerate = machine.place.tolerate;
+  options.cell = machine.place.cell;
+  options.cell_seeds = machine.place.cell_seeds;
   options.split = machine.place.split;
   options.fleet_above = machine.settings.fleet_above;
   options.least_shed_weight = machine.settings.least_shed_weight;
@@ -38,7 +40,8 @@ Machine::Boot::Boot(Stage& stage, Machine& machine)
       reports(machine.disk, machine.settings.reports),
       network(stage.fabric, loop, machine.address),
       router(network),
-      ledger(stage.world, stage.ledger, stage.fabric, loop, machine.address),
+      ledger(stage.world, machine.place.ledger != nullptr ? *machine.place.ledger : stage.ledger, stage.fabric, loop,
+             machine.address),
       node(options_of(machine, loop), loop, network, router, ledger, segments, reports),
       began(stage.world.now()) {
   loop.analysis_time = machine.settings.analysis_time;

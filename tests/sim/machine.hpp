@@ -27,6 +27,9 @@ class Machine {
     std::string zone;
     int tolerate = 1;
     assembler::SplitRule split;
+    LedgerServer* ledger = nullptr;  // of its cell, if that is not the stage's
+    cluster::CellNumber cell = 0;
+    std::vector<wire::Address> cell_seeds;
   };
 
   struct Boot {

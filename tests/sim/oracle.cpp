@@ -24,11 +24,13 @@ wire::Task<> give_order(wire::Task<std::string> order) try { co_await std::move(
 
 }  // namespace
 
-Oracle::Oracle(Stage& stage) : stage_(stage) {
-  stage.ledger.observer = [this](const std::vector<ledger::Write>& writes) {
+Oracle::Oracle(Stage& stage, LedgerServer* of_cell) : stage_(stage) {
+  (of_cell != nullptr ? *of_cell : stage.ledger).observer = [this](const std::vector<ledger::Write>& writes) {
     for (const ledger::Write& write : writes) observe(write);
   };
-  stage.fabric.observer = [this](const wire::Frame& request) {
+  stage.fabric.observer = [this,
+                           others = of_cell != nullptr ? stage.fabric.observer : nullptr](const wire::Frame& request) {
+    if (others) others(request);
     if (request.type != cluster::Propose::kType) return;
     for (const Blob& report : request.blobs) proposed_.emplace(hash(report.view()), report);
   };

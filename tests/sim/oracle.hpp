@@ -14,10 +14,12 @@ class Oracle {
   using Reports = sim::Reports;
 
   // Watches the ledger, and checks each report's place in its chain as it is committed.
-  explicit Oracle(Stage& stage);
+  explicit Oracle(Stage& stage, LedgerServer* of_cell = nullptr);
 
   History& history(const std::string& job) { return jobs_[job].history; }
   const Reports& reports(const std::string& job) { return jobs_[job].reports; }
+  // Nothing more is checked of the job.
+  void forget(const std::string& job) { jobs_.erase(job); }
   // An operator tells a peer that these workers have gone.
   void dismiss(Machine::Boot& peer, const std::string& job, const std::set<WorkerId>& workers);
   // Called once, as the job is next given a last window.

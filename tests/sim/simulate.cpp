@@ -14,6 +14,7 @@
 #include <csignal>
 #include <ranges>
 
+#include "sim/cells.hpp"
 #include "sim/early_reader.hpp"
 #include "sim/faults.hpp"
 #include "sim/outage.hpp"
@@ -343,22 +344,28 @@ bool passes(decltype(play_faults)& play, std::uint64_t seed, bool narrated, bool
 int main(int argc, char** argv) {
   std::span<char*> arguments(argv + 1, argv + argc);
   const std::map<std::string_view, decltype(&holdup::sim::play_faults)> kinds{
-      {"--upkeep", holdup::sim::play_upkeep},   {"--chores", holdup::sim::play_chores},
-      {"--lives", holdup::sim::play_lives},     {"--overload", holdup::sim::play_overload},
-      {"--placed", holdup::sim::play_placed},   {"--placed-upkeep", holdup::sim::play_placed_upkeep},
-      {"--elastic", holdup::sim::play_elastic}, {"--stalled", holdup::sim::play_stalled},
-      {"--reused", holdup::sim::play_reused},   {"--outage", holdup::sim::play_outage}};
+      {"--cells", holdup::sim::play_cells},
+      {"--upkeep", holdup::sim::play_upkeep},
+      {"--chores", holdup::sim::play_chores},
+      {"--lives", holdup::sim::play_lives},
+      {"--overload", holdup::sim::play_overload},
+      {"--placed", holdup::sim::play_placed},
+      {"--placed-upkeep", holdup::sim::play_placed_upkeep},
+      {"--elastic", holdup::sim::play_elastic},
+      {"--stalled", holdup::sim::play_stalled},
+      {"--reused", holdup::sim::play_reused},
+      {"--outage", holdup::sim::play_outage}};
   holdup::sim::Stage::of_fleets = !arguments.empty() && arguments.front() == std::string_view("--fleet");
   if (holdup::sim::Stage::of_fleets) arguments = arguments.subspan(1);
   const auto kind = arguments.empty() ? kinds.end() : kinds.find(arguments.front());
   if (kind != kinds.end()) arguments = arguments.subspan(1);
   if (arguments.empty() || arguments.size() > 2) {
-    fmt::print(
-        stderr,
-        "usage: simulate [--fleet] "
-        "[--upkeep|--chores|--lives|--elastic|--reused|--overload|--stalled|--outage|--placed|--placed-upkeep] FIRST "
-        "COUNT, or a SEED "
-        "in place of those two\n");
+    fmt::print(stderr,
+               "usage: simulate [--fleet] "
+               "[--cells|--upkeep|--chores|--lives|--elastic|--reused|--overload|--stalled|--outage|--placed|--placed-"
+               "upkeep] FIRST "
+               "COUNT, or a SEED "
+               "in place of those two\n");
     return 2;
   }
   const bool narrated = arguments.size() == 1;

@@ -52,6 +52,13 @@ TEST(JobsProtocol, AClaimToANameKeepsItsTypeAndFields) {
   expect_fields(ClaimName::Reply{"j", "r", true}, tuple("j", "r", true));
 }
 
+TEST(JobsProtocol, WaitsAndRedirectionsKeepTheirFields) {
+  expect_fields(Hello{.job = "j", .was_refused = true}, tuple("j", true));
+  expect_fields(Hello::Reply{.unadmitted = true, .cell{"a"}}, tuple(1, 0, 0, "", false, true, tuple<const char*>("a")));
+  expect_fields(Locate::Reply{.cell{"a"}}, tuple(0, 0, tuple(), 0, 0, std::map<int, int>{}, tuple<const char*>("a")));
+  expect_fields(ClaimName::Reply{.cell{"a"}}, tuple("", "", false, tuple<const char*>("a")));
+}
+
 TEST(JobsProtocol, StatementsKeepTheirFields) {
   const Life life{.worker = 1, .state = LifeState::terminated, .began = 2, .until = 3, .earlier_windows = 5};
   const Recorded recorded{.worker = 1, .incarnation = 2, .slices = 3, .shed = 4, .shed_events = 5};

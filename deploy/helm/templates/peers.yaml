@@ -1,7 +1,9 @@
 {{- /* A volume cannot leave its zone, so each zone has a StatefulSet of its own. */}}
 {{- $zones := .Values.zones | default (list "") }}
+{{- if lt (int .Values.cells) 1 }}{{ fail "cells must be at least 1" }}{{ end }}
+{{- range $cell := untilStep 1 (add1 .Values.cells | int) 1 }}
 {{- range $place, $zone := $zones }}
-{{- $name := include "holdup.set" (list $.Release.Name $zone) }}
+{{- $name := include "holdup.set" (list $.Release.Name $cell $zone) }}
 {{- with $ }}
 ---
 apiVersion: apps/v1
@@ -53,7 +55,11 @@ spec:
           args:
             - peer
             - --address=$(POD_NAME).{{ include "holdup.domain" . }}:7420
-            - --founders={{ include "holdup.founders" . }}
+            - --founders={{ include "holdup.founders" (list $ $cell) }}
+            {{- if gt (int .Values.cells) 1 }}
+            - --cell={{ $cell }}
+            - --join={{ include "holdup.founders" (list $ (eq $cell 1 | ternary 2 1)) }}
+            {{- end }}
             - --dir=/var/lib/holdup/peer
             - --credentials=/etc/holdup/credentials
             - --tolerate={{ .Values.tolerate }}
@@ -101,5 +107,6 @@ spec:
         {{- with .Values.storage.className }}
         storageClassName: {{ quote . }}
         {{- end }}
+{{- end }}
 {{- end }}
 {{- end }}

@@ -30,6 +30,9 @@ class Caller {
       if (alive.expired()) return;
       const auto outcome = wire::outcome_of<typename Request::Reply>(std::move(frame));
       note_outcome(peer, sent, outcome.has_value(), outcome.failure);
+      if constexpr (requires { outcome->cell; }) {
+        if (outcome && !outcome->cell.empty()) directory_.redirect(outcome->cell);
+      }
       done(outcome);
       hooks_.after_reply();
     };

@@ -54,12 +54,17 @@ Locator::Hooks Courier::locator_hooks() {
     std::for_each(middle, pids.end(), look_for);
     std::for_each(pids.begin(), middle, look_for);
   };
+  // A restore may have cost its cell the job. With no spans it has no holder to hear that from.
+  const auto on_homeless = [this] {
+    if (stream() != 0) std::ranges::for_each(sources_.all(), &Source::greet_again);
+  };
   return {options_.own_clock ? options_.own_clock : [this] { return loop_.wall(); },
           options_.on_clock_jump,
           on_hole,
           on_sealed,
           [this] { return sources_.ids(); },
-          on_suspects};
+          on_suspects,
+          on_homeless};
 }
 
 Dispatcher::Hooks Courier::dispatcher_hooks() {
@@ -197,7 +202,7 @@ void Courier::on_name(const wire::ClaimName::Reply& reply) {
 
 void Courier::on_hello(const wire::Hello::Reply& reply, WindowId stated) {
   const bool has_no_room = reply.unadmitted && reply.over_limit;
-  locator_.set_refused(has_no_room);
+  locator_.note_wait(reply.unadmitted, reply.over_limit);
   // The cluster will never take a backlog of such a job.
   if (has_no_room) backlog_.refuse(0, first_slice(window_at(locator_.present())));
   if (reply.status == wire::HelloStatus::refused) {

@@ -67,8 +67,21 @@ void PeerHealth::offer_accepted(Nanos sent) {
   if (take_put(sent, 0)) wants_offer_ = false;
 }
 
-Directory::Directory(std::vector<wire::Address> seeds) : seeds_(std::move(seeds)) {
+Directory::Directory(std::vector<wire::Address> seeds) : seeds_(std::move(seeds)), contacts_(seeds_) {
   for (const wire::Address& seed : seeds_) peers_[seed];
+}
+
+void Directory::redirect(const std::vector<wire::Address>& cell) {
+  const auto is_in_cell = [&](const wire::Address& peer) { return std::ranges::count(cell, peer) > 0; };
+  const bool has_its_spans =
+      !spans_.empty() && std::ranges::any_of(spans_.rbegin()->second.seats, is_in_cell, &wire::Seat::peer);
+  if (!has_its_spans) spans_.clear();
+  if (moves_ == 0 || (!has_its_spans && std::ranges::none_of(contacts_, is_in_cell))) {
+    ++moves_;
+    std::erase_if(peers_, [&](const auto& entry) { return !is_in_cell(entry.first) && entry.second.idle(); });
+  }
+  contacts_ = cell;
+  for (const wire::Address& peer : cell) peers_[peer];
 }
 
 void Directory::learn(const std::vector<wire::Span>& spans) {
@@ -85,7 +98,7 @@ void Directory::forget_before(WindowId window) {
   const std::size_t known = spans_.size();
   while (spans_.size() > 1 && spans_.begin()->second.last < window) spans_.erase(spans_.begin());
   if (spans_.size() == known) return;
-  std::set<wire::Address> named(seeds_.begin(), seeds_.end());
+  std::set<wire::Address> named(contacts_.begin(), contacts_.end());
   for (const auto& [first, span] : spans_) {
     for (const wire::Seat& seat : span.seats) named.insert(seat.peer);
   }

@@ -62,6 +62,12 @@ class Directory {
 
   explicit Directory(std::vector<wire::Address> seeds);
 
+  // Those peers are of the job's cell, and are asked in place of the seeds from now on.
+  void redirect(const std::vector<wire::Address>& cell);
+  // How often that has been another cell than before.
+  std::uint64_t moves() const { return moves_; }
+  const std::vector<wire::Address>& seeds() const { return seeds_; }
+
   void learn(const std::vector<wire::Span>& spans);
   // Keeps the latest span in any case, for the peers that it names.
   void forget_before(WindowId window);
@@ -80,7 +86,8 @@ class Directory {
   Nanos slow_after() const { return slow_after_; }
 
  private:
-  std::vector<wire::Address> seeds_;
+  std::vector<wire::Address> seeds_, contacts_;  // the second are the seeds, until the source is redirected
+  std::uint64_t moves_ = 0;
   std::map<WindowId, wire::Span> spans_;  // by their first windows
   std::map<wire::Address, PeerHealth> peers_;
   Nanos slow_after_ = kSoonestSlow;

@@ -17,6 +17,7 @@ class Locator {
     std::function<void(StreamId stream, SliceId open_from)> on_sealed;
     std::function<std::vector<wire::SourceId>()> sources;
     std::function<void(const std::map<wire::SourceId, std::int32_t>& pids)> on_suspects;  // once the time is known
+    std::function<void()> on_homeless;  // a peer knows of no cell that has the job
   };
 
   Locator(Caller& caller, const Backlog& backlog, const std::string& job, wire::Whereabouts whereabouts, Hooks hooks)
@@ -29,8 +30,8 @@ class Locator {
 
   // Asks a few of the seeds. Each costs a handshake, and thousands of sources may begin together.
   void begin();
-  // While the cluster has no room for the job, it needs no spans, and asks less often.
-  void set_refused(bool is_refused) { is_refused_ = is_refused; }
+  // A job that waits for a place needs no spans, and one that has waited for long asks less often.
+  void note_wait(bool waits, bool is_long) { std::tie(waits_, is_refused_) = std::pair(waits, waits && is_long); }
   // Makes the requests that are due.
   void tick();
   Nanos until_due() const;
@@ -42,6 +43,8 @@ class Locator {
 
  private:
   void locate(const wire::Address& peer);
+  // Asks a seed for the job's cell, whose peers may have been replaced.
+  void ask_the_way();
   std::optional<WindowId> first_window_without_span() const;
   Nanos interval() const;
 
@@ -52,9 +55,9 @@ class Locator {
   wire::Whereabouts whereabouts_;
   Hooks hooks_;
   ClusterClock clock_;
-  Nanos located_at_ = 0;
+  Nanos located_at_ = 0, asked_the_way_at_ = 0;
   std::uint64_t turn_ = 0;
-  bool is_refused_ = false;
+  bool waits_ = false, is_refused_ = false;
 };
 
 }  // namespace holdup::client

@@ -43,7 +43,7 @@ void Registrar::file(Source& source, const wire::Address& peer, WindowId open_fr
   if (!began_) began_ = locator_.present() - (now - created_at_);
   source.set_began(*began_);
   wire::Statement statement = source.news(open_from, window_at(locator_.present()));
-  wire::Hello request{job_, {segment::enclose(statement.window, pack(statement))}};
+  wire::Hello request{job_, {segment::enclose(statement.window, pack(statement))}, was_refused_};
   statement.lives = {};
   statement.segments = {};
   next_try_[statement.source] = now + kFileElsewhereAfter;
@@ -54,7 +54,9 @@ void Registrar::file(Source& source, const wire::Address& peer, WindowId open_fr
     const bool filed = reply && reply->status == wire::HelloStatus::filed;
     // The goodbye of a short life follows its first hello at once. Other repeats wait, as their reasons may last.
     next_try_[statement.source] = caller_.loop().now() + (filed && !asker->registered() ? 0 : kFileAgainAfter);
+    was_refused_ &= !filed;
     if (reply && reply->unadmitted) {
+      was_refused_ |= reply->over_limit;
       const Nanos least = reply->over_limit ? kAskAgainForRoomAfter : kAskForRoomAfter;
       next_try_[statement.source] = caller_.loop().now() + least + static_cast<Nanos>(caller_.loop().random() % least);
     }

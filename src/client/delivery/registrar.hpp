@@ -32,6 +32,7 @@ class Registrar {
   std::optional<Nanos> began_;  // the handle's, in cluster time
   std::map<wire::SourceId, Nanos> next_try_;
   std::uint64_t turn_ = 0, era_ = 0;
+  bool was_refused_ = false;
 };
 
 }  // namespace holdup::client

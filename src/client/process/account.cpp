@@ -51,20 +51,25 @@ std::vector<wire::Statement> last_statements(const Account& account, Exit exit, 
   return all;
 }
 
-// Tries one peer until it has filed everything, which ends the telling.
-wire::Task<> tell_through(wire::Runtime& runtime, wire::Address peer, const Account& account, Exit exit,
+// Tries one peer, or those of the job's cell that it names, until it has filed everything, which ends the telling.
+wire::Task<> tell_through(wire::Runtime& runtime, wire::Address seed, const Account& account, Exit exit,
                           wire::SourceId speaker, std::string& problem) {
   const wire::Locate locate;
+  wire::Address peer = seed;
   for (Nanos pause = 0;; pause = kTellAgainAfter) {
     co_await wire::sleep(runtime.loop(), pause);
     const auto located = co_await wire::call(runtime.network(), peer, locate, 2 * wire::Hello::kPatience);
-    if (!located) problem = located.failure;
+    if (!located) {
+      problem = located.failure;
+      peer = seed;
+    }
     if (!located || located->time == 0) continue;
     std::vector<wire::Statement> untold = last_statements(account, exit, located->time, speaker);
     for (; !untold.empty(); untold.pop_back()) {
       const wire::Hello hello{account.job, {segment::enclose(untold.back().window, pack(untold.back()))}};
       const auto reply = co_await wire::call(runtime.network(), peer, hello, 2 * wire::Hello::kPatience);
       problem = reply ? reply->reason : reply.failure;
+      if (reply && !reply->cell.empty()) peer = reply->cell[runtime.loop().random() % reply->cell.size()];
       if (!reply || reply->status != wire::HelloStatus::filed) break;
     }
     if (untold.empty()) co_return;

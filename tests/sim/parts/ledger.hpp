@@ -16,6 +16,12 @@ class LedgerServer {
   const std::map<std::string, ledger::Write>& contents() const { return contents_; }
   // Followers that are behind now will get a snapshot.
   void compact() { compacted_ = revision(); }
+  // With none of its followers or faults.
+  LedgerServer copy() const {
+    LedgerServer copied;
+    std::tie(copied.number, copied.contents_, copied.history_) = std::tie(number, contents_, history_);
+    return copied;
+  }
   // As its members do that find their files to be copies.
   void mark_restored() { apply({{}, {{ledger::kRestoredKey, ""}}}); }
 

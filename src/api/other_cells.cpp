@@ -1,0 +1,67 @@
+#include "api/other_cells.hpp"
+
+#include <fmt/format.h>
+
+#include <future>
+#include <nlohmann/json.hpp>
+
+#include "api/client.hpp"
+
+namespace holdup::api {
+namespace {
+
+// Commands give a peer 2 s for its whole answer.
+constexpr std::chrono::milliseconds kCellPatience{1500}, kAskNextOfCellAfter{400}, kWatchCellEvery{5};
+
+// From whichever of the cell's peers answers first. A peer that hangs has yet to be missed.
+std::optional<Json> answer_of_cell(const cluster::CellState& cell, const std::string& path,
+                                   const std::optional<wire::Credentials>& credentials) {
+  std::stop_source hang_up;
+  const auto ask = [&](const std::string& peer) -> std::optional<Json> {
+    try {
+      const std::string query = fmt::format("{}?{}={}", path, kCellMark, cell.number);
+      return Json::parse(Client(peer, credentials).get(query, kCellPatience, hang_up.get_token()));
+    } catch (const std::exception&) {
+      return std::nullopt;
+    }
+  };
+  std::vector<std::future<std::optional<Json>>> calls;
+  std::optional<Json> answer;
+  const auto began = std::chrono::steady_clock::now();
+  auto next = cell.live.begin();
+  while (!answer && (next != cell.live.end() || !calls.empty())) {
+    const auto waited = std::chrono::steady_clock::now() - began;
+    if (waited > kCellPatience) break;
+    if (next != cell.live.end() && (calls.empty() || waited >= kAskNextOfCellAfter * (next - cell.live.begin())))
+      calls.push_back(std::async(std::launch::async, ask, *next++));
+    const auto done = std::ranges::find_if(
+        calls, [](const auto& call) { return call.wait_for(kWatchCellEvery) == std::future_status::ready; });
+    if (done == calls.end()) continue;
+    answer = done->get();
+    calls.erase(done);
+  }
+  hang_up.request_stop();
+  return answer;
+}
+
+}  // namespace
+
+std::shared_ptr<const OtherCells::Answers> OtherCells::get(const cluster::CellsView& cells) {
+  const std::scoped_lock lock(mutex_);
+  if (answers_ && std::chrono::steady_clock::now() < asked_at_ + fresh_for_) return answers_;
+  std::map<cluster::CellNumber, std::future<std::optional<Json>>> calls;
+  for (const cluster::CellState& cell : cells.others)
+    calls[cell.number] = std::async(std::launch::async, answer_of_cell, cell, path_, credentials_);
+  Answers answers;
+  for (auto& [number, call] : calls) {
+    if (std::optional<Json> answer = call.get()) answers.emplace(number, std::move(*answer));
+  }
+  asked_at_ = std::chrono::steady_clock::now();
+  return answers_ = std::make_shared<const Answers>(std::move(answers));
+}
+
+std::string lost_cell(cluster::CellNumber cell) {
+  return fmt::format("cell {} does not answer, so its jobs are lacking", cell);
+}
+
+}  // namespace holdup::api

@@ -1,0 +1,1 @@
+holdup_module(cells holdup_cluster)
