@@ -34,6 +34,7 @@ The simulation found the first two.
 - From that followed, on paper, that **a stall makes jobs look cheap**. A job now counts as measured only as far as reports really flow.
 - **Programs of low priority do not make way** for a process of another session or control group. Their time first counted as spare, and beside such compilers 323 jobs were admitted, whose slowest 1% of reports took 2.6 s.
 - **A refused job is not free.** At three requests a second each, 1,118 of them on six peers with TLS left room for only 82 jobs. Such a job now asks every few seconds, and a source first dials three seeds, not all.
+- **A backlog is no lack of room** (1406). With 41 light jobs, one that started during an outage was refused for 22 s while the others caught up. While reports are late, jobs are now admitted as far as a quarter of one machine carries them at the usual cost.
 
 ## Figures
 

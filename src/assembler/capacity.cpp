@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <ranges>
 
 namespace holdup::assembler {
 namespace {
@@ -56,6 +57,7 @@ Demand Demand::of(const cluster::LedgerState& ledger, WindowId now) {
     const std::uint32_t workers = job.table->current().workers();
     const double units = units_of(workers == 0 ? kUsualWorkers : workers);
     (is_measured ? demand.measured : demand.committed) += units;
+    if (latest != nullptr) demand.events += static_cast<double>(latest->events);
     demand.measured_jobs += is_measured ? 1 : 0;
     if (is_measured) demand.measured_events += static_cast<double>(latest->events);
     if (!is_measured && runs && now >= job.record->opened + kSendingAfterWindows) demand.sending += units;
@@ -66,7 +68,9 @@ Demand Demand::of(const cluster::LedgerState& ledger, WindowId now) {
   return demand;
 }
 
-Capacity capacity_of(const Supply& supply, Demand demand, std::size_t many_jobs) {
+namespace {
+
+Capacity measured_capacity(const Supply& supply, Demand demand, std::size_t many_jobs) {
   constexpr double kUnbounded = std::numeric_limits<double>::infinity();
   if (supply.live.empty() || std::ranges::any_of(supply.live, [](const auto& peer) { return peer.second.cores == 0; }))
     return {.limit = "a peer has just started, and has yet to measure its CPU"};
@@ -122,6 +126,20 @@ Capacity capacity_of(const Supply& supply, Demand demand, std::size_t many_jobs)
   // The jobs double in a second at most, so the first of a crowd show what the others will bring.
   least.per_second = std::min(least.per_second, std::max(demand.measured + demand.committed, many));
   return least;
+}
+
+}  // namespace
+
+// Peers that work off a backlog are busy and late however few their jobs are, which says nothing of the room.
+Capacity capacity_of(const Supply& supply, const Demand& demand, std::size_t many_jobs) {
+  const Capacity measured = measured_capacity(supply, demand, many_jobs);
+  if (demand.late == 0 || supply.live.empty()) return measured;
+  const double cores = std::ranges::min(supply.live | std::views::values, {}, &CpuUse::cores).cores;
+  const double surely_fit =
+      kSureShare * cores / static_cast<double>(supply.cells) / kUsualUnitCores / (1 + kUsualCostDoubt);
+  const double room = surely_fit - demand.measured - demand.committed - demand.events / kEventsInUnit;
+  if (room <= std::max(measured.room, 0.0)) return measured;
+  return {room, std::min(room, static_cast<double>(many_jobs) * units_of(kUsualWorkers)), measured.limit};
 }
 
 }  // namespace holdup::assembler

@@ -23,10 +23,10 @@ bool has_place(const cluster::Job* job, WindowId now);
 // The jobs that have a place.
 struct Demand {
   std::size_t jobs = 0, running = 0, measured_jobs = 0;
-  std::size_t late = 0;                // whose reports are behind
-  double measured = 0, committed = 0;  // units
-  double sending = 0;                  // those of the committed units whose events have been arriving for seconds
-  double measured_events = 0;          // in a window
+  std::size_t late = 0;                    // whose reports are behind
+  double measured = 0, committed = 0;      // units
+  double sending = 0;                      // those of the committed units whose events have been arriving for seconds
+  double measured_events = 0, events = 0;  // in a window, of the measured jobs and of all
 
   static Demand of(const cluster::LedgerState& ledger, WindowId now);
 };
@@ -46,6 +46,6 @@ struct Capacity {
 };
 
 // The measured cost counts as much as the usual one once `many_jobs` have been measured.
-Capacity capacity_of(const Supply& supply, Demand demand, std::size_t many_jobs);
+Capacity capacity_of(const Supply& supply, const Demand& demand, std::size_t many_jobs);
 
 }  // namespace holdup::assembler

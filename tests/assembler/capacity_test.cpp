@@ -65,6 +65,14 @@ TEST(Capacity, DoesNotTakeIdlePeersForCheapJobsWhileReportsStallOrAPeerStarts) {
   EXPECT_EQ(jobs_in(supply, demand), 0);
 }
 
+TEST(Capacity, IsNotLostToAFewLightJobsBacklog) {
+  auto [supply, demand] = steady({.cores = 4, .busy = 4, .own = 1.3}, 40);
+  demand.late = 40;
+  EXPECT_GT(jobs_in(supply, demand), 40);
+  demand.events = 40 * 200'000;
+  EXPECT_EQ(jobs_in(supply, demand), 0);
+}
+
 TEST(Capacity, HasNoRoomWhileManyReportsAreLateForAnyReason) {
   auto [supply, demand] = steady({.cores = 4, .busy = 1, .own = 1}, 300);
   demand.late = 30;
