@@ -29,7 +29,7 @@ TEST(Capacity, LeavesRoomForTheLossOfAPeerWhetherOrNotThePeersShareTheirCores) {
 }
 
 TEST(Capacity, IsDividedAmongTheCellsOfOneMachine) {
-  auto [supply, demand] = steady({.cores = 32, .busy = 9, .own = 1}, 300);
+  auto [supply, demand] = steady({.cores = 24, .busy = 9, .own = 1}, 300);
   const double alone = jobs_in(supply, demand);
   supply.cells = 3;
   EXPECT_NEAR(jobs_in(supply, demand), alone / 3, 1);
