@@ -152,16 +152,15 @@ void Cells::check_reports() {
   for (auto& [job, its] : processes) std::ranges::for_each(its, &Source::finish);
   while (!processes.empty()) end(std::string(processes.begin()->first));
   for (auto& [job, history] : histories_) {
-    if (cell_of(job) != 0) cell(cell_of(job)).oracle->history(job) = std::move(history);
+    if (cell_of(job) != 0 && !rolled_back_.contains(job)) cell(cell_of(job)).oracle->history(job) = std::move(history);
   }
   for (Cell& each : cells_) {
-    if (each.ledgers.size() > 1) continue;
-    const auto has_caught_up = [&] {
-      for (const std::string& job : rolled_back_) each.oracle->forget(job);
-      return each.oracle->caught_up();
-    };
-    if (!within(40, has_caught_up)) throw Violation("no progress: the last reports");
-    each.oracle->check_reports();
+    if (each.ledgers.size() == 1 && !within(40, [&] { return each.oracle->caught_up(); }))
+      throw Violation("no progress: the last reports");
+  }
+  for (Cell& each : cells_) {
+    for (const std::string& job : rolled_back_) each.oracle->forget(job);
+    if (each.ledgers.size() == 1) each.oracle->check_reports();
   }
 }
 
