@@ -63,6 +63,8 @@ Cells on one machine all see the same idle cores, and would each fill them. So a
 **A source could wait for ever after its cell was wiped** (`--cells 49`). It learnt that its job was forgotten only from a holder, and a cell gives no spans for a name that it does not own. It now says hello when a peer knows of no cell for it.
 In the same runs the harness held a job to its events from before a restore, once the job had gone to another cell. Those events are lost by the operator's choice, so such a job is now checked only for its cell and its progress.
 
+**A wiped cell said that there was no such job** for the second before it had joined, in the first random run on real processes. A cell that has not joined, or that lacks another, now answers 503 for a name that it does not know.
+
 ## The price
 
 - A name stays in its cell for good, and costs a small record in every ledger. A job that returns to a full cell after its place has lapsed is refused, though another cell has room.

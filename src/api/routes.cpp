@@ -19,6 +19,8 @@ std::shared_ptr<void> Slots::take() {
 
 void Call::require_current() const {
   if (!status.current) throw Refusal(Code::unavailable, "this peer has not caught up: " + status.why_not_ready);
+  if (status.cells.own != 0 && status.cells.others.empty())
+    throw Refusal(Code::unavailable, "this peer's cell has yet to hear from the others");
   if (!job.empty() && !status.serves(job))
     throw Refusal(Code::unavailable, fmt::format("no peer that keeps the reports of job '{}' answers", job));
   if (services.backend.reports().mending()) {
@@ -67,6 +69,11 @@ Windows Call::held() const {
   if (has_aged_out(job)) throw Refusal(Code::gone, all_aged_out(job));
   if (status.job(job) != nullptr) {
     throw Refusal(Code::not_found, fmt::format("job '{}' has no report yet", job));
+  }
+  const cluster::CellsView& cells = status.cells;
+  if (cells.own != 0 && (!cells.joined || std::ranges::any_of(cells.others, &cluster::CellState::is_lost))) {
+    throw Refusal(Code::unavailable,
+                  fmt::format("job '{}' is not in this peer's cell, which has not heard from all the others", job));
   }
   std::set<std::string> names;
   for (const auto& range : reports.jobs()) names.insert(range.job);
