@@ -28,6 +28,10 @@ def listed(peer: Peer) -> dict[str, Json]:
     return {job["job"]: job for job in reply.json()["jobs"]} if reply.status == 200 else {}
 
 
+def count_fresh(peer: Peer) -> int:
+    return sum(bool(job["fresh"]) for job in listed(peer).values())
+
+
 def outsider(cluster: Cluster, cell: int) -> Peer:
     return next(peer for peer in cluster.peers if peer.cell != cell)
 
@@ -37,7 +41,7 @@ def test_any_peer_answers_for_every_job_and_says_when_a_cell_is_lost(cells: Clus
     for job in JOBS:
         cells.start("synth", "--cluster", cells.peers[0].address, "--job", job, *LOAD)
     for peer in cells.peers:
-        wait_for(lambda: sum(job["fresh"] for job in listed(peer).values()) == len(JOBS), "every job to be listed")
+        wait_for(lambda: count_fresh(peer) == len(JOBS), "every job to be listed")
     homes = {job: entry["cell"] for job, entry in listed(cells.peers[0]).items()}
     job = next(job for job in JOBS if homes[job] != 1)
     home, far = homes[job], outsider(cells, homes[job])
@@ -81,7 +85,7 @@ def test_any_peer_answers_for_every_job_and_says_when_a_cell_is_lost(cells: Clus
 
     for peer in inside:
         peer.restart()
-    wait_for(lambda: listed(far).get(job, {}).get("fresh"), "the cell's jobs to be back")
+    wait_for(lambda: bool(listed(far).get(job, {}).get("fresh")), "the cell's jobs to be back")
     assert listed(far)[job]["cell"] == home
 
 
@@ -109,7 +113,7 @@ def test_a_cell_joins_a_running_cluster_and_a_launcher_finds_its_job_there(tmp_p
                 for job in JOBS
             }
             peer = first.peers[0]
-            wait_for(lambda: sum(job["fresh"] for job in listed(peer).values()) == len(JOBS) + 1, "the new jobs")
+            wait_for(lambda: count_fresh(peer) == len(JOBS) + 1, "the new jobs")
             job = next(job for job, entry in listed(peer).items() if entry["cell"] == 2)
             launchers[job].terminate()
             first.wait_for_report(job, lambda report: was_stopped([report]))
