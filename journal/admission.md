@@ -45,10 +45,12 @@ These are single runs of `bench/fleet/run_fleet.py --may-refuse` on five cores t
 | 1,200 on three peers | 232 | 1.8 | 0.61 s, 1.06 s, 1.11 s | the first version |
 | 1,000 on three peers | 248 | 1.3 | 0.52 s, 0.84 s, 0.99 s | compilers filled the cores |
 | 1,000 on three peers, TLS | 162 | 1.5 | 0.99 s, 3.08 s, 3.85 s | likewise, and the load lagged by 0.7 s |
+| 700 on three peers, TLS | 275 | 1.7 | 0.39 s, 0.53 s, 0.55 s | later, on six cores; 166 of them lost their first seconds |
 
 In each, every acknowledged event was in its report, and every verdict was right.
 
 ## Open
 
 - Jobs that all grow after their admission can still fill the cluster, since small jobs do not shed and no job is put out.
+- The first jobs of a crowd are counted at one and a half times the usual cost. So about half of those that fit wait until the first have been measured, and lose 10 to 25 s of events.
 - A place is held for five minutes at most. A job that stays away for longer is a new job.

@@ -65,8 +65,22 @@ In the same runs the harness held a job to its events from before a restore, onc
 
 **A wiped cell said that there was no such job** for the second before it had joined, in the first random run on real processes. A cell that has not joined, or that lacks another, now answers 503 for a name that it does not know.
 
+## Figures
+
+These are single runs on five or six cores that the load and other work shared. They show that cells are right, and nothing of their scale. No run has had thousands of jobs, or cells on separate machines.
+
+| run | outcome |
+|---|---|
+| `run_fleet.py --cells 3 --jobs 150 --mixed --kill --may-refuse` | 98 admitted. Every acknowledged event was counted, no verdict was wrong, and stragglers were named within 1.9 s. |
+| `run_fleet.py --cells 3 --jobs 700 --tls --may-refuse` | 115 admitted, whose slowest 1% of reports took 0.61 s. One cell admitted 275 on the same cores, so cells only cost on a small machine. |
+| `cells_fail_at_random`, 2 minutes | 18 faults, and all 3.2M events in complete reports. |
+| `simulate --cells` | 53 seeds pass, among them some of those that had failed. Seeds 50 to 270 were otherwise run only before the fixes above. |
+
 ## The price
 
 - A name stays in its cell for good, and costs a small record in every ledger. A job that returns to a full cell after its place has lapsed is refused, though another cell has room.
 - With two cells, the loss of the first stops new names. No rule can let both go on.
 - A cell can only join while all others answer.
+- A cell cannot be removed, and one that is replaced must keep one of its addresses.
+- A job that the ledger had forgotten before the second cell joined may go to another cell, which hides its old reports.
+- A peer remembers the newest report that it has relayed. After another cell's restore it may answer 503 for a job until that job has a later report.
