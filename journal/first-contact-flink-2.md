@@ -27,19 +27,19 @@ The faults of the last five runs were chosen before those runs, because a random
 
 ## The result
 
-These are the grader's figures for the first five runs, unchanged. The last two were still running.
+These are the grader's figures for all seven runs, unchanged. The analysis was first read while the last two were running, when their programs, faults and build were already fixed.
 
 | mark | result | goal |
 |---|---|---|
-| named rightly and for good in 10 s | **19 of 22** | 97% |
-| the first suspect is right for good in 3 s | **19 of 22** | 95% |
+| named rightly and for good in 10 s | **23 of 28** | 97% |
+| the first suspect is right for good in 3 s | **24 of 28** | 95% |
 | lasting faults that are confirmed and page | **3 of 4** | 95% |
 | wrong restarts; pages for a healthy job; all-clears for a harmed one | 0 s; 0; 0 s | none |
-| healthy seconds | 811 | 7,200 |
-| with a confirmed finding | **1.4%** | under 0.5% |
-| with a lead or `unknown` | 2.5% | under 5% |
-| `gain` is given | 16 of 18 | 80% |
-| its error at the median and the 90th percentile | 4.4% and 14.2% | 5% and 15% |
+| healthy seconds | 1,131 | 7,200 |
+| with a confirmed finding | **1.1%** | under 0.5% |
+| with a lead or `unknown` | 3.5% | under 5% |
+| `gain` is given | 21 of 23 | 80% |
+| its error at the median and the 90th percentile | **5.1%** and 14.2% | 5% and 15% |
 
 ## Each miss
 
@@ -49,11 +49,14 @@ Times are seconds from a run's first window.
 |---|---|---|
 | `logins`, `quota` | named, suspected | It was right for 73 of 74 s. At 293 it was a confirmed `slow_link` between the two healthy machines, for a round trip of 4.3 ms against 1.1 ms (1430). |
 | `logins`, `hot-key` | named, suspected | It was `skew` on the right subtask for 17 of 19 s. The first and last were `slow_link`, for round trips of 2 to 5 ms (1430). |
+| `logs`, `poison-lines` | named, suspected | The right stage was named, except at 89 to 92. Those were a `slow_link`, twice confirmed, for round trips of 1.1 to 2.0 ms (1430). |
+| `logs`, `frozen` | named | It was `silent_worker` there for 18 of 19 s. At 183, between two confirmed reports, it was `unexplained`, with "missing events (80%)" (1434). |
 | `stock`, `lock` | named | **The description's answer was too strict.** It allowed only `slow_dependency`. The verdict was `slow_operator` with the cause `blocked`, and gave the line of the upsert and PostgreSQL's address, from its first second. The manual promises just that of a blocking call, and `slow-database` accepts it. The description now does too, and the recording keeps the miss. |
 | `stock`, `slow-card` | suspected, gain | Every report's first suspect was right, but one early answer, at 87, put first a round trip of 1.9 ms between the healthy machines (1430). Small records filled Flink's buffers and not the sources' backlog, so health stayed `fine` and the verdict a lead for 15 s, while the job fell 60,000 records behind (1433). |
 | `stock`, `slow-database` | paged | The objective's clock reached 60 one second after the fault of 75 s had ended. The first 50,000 late records were in Flink's buffers, so the sources' backlog passed the limit only after 17 s. That is as the manual says. |
 | `logins`, healthy | confirmed for 7 s | In its first 20 s, "the network of machine1 is slow", for 4.2 ms "against 608 µs before and 5.4 ms between other hosts" (1430). |
 | `stock`, healthy | confirmed for 4 s | In its first 10 s, "the job is falling behind its input". That was true while the JVM was cold, but the drills count a warm-up as healthy. |
+| `invoices`, healthy | confirmed for 1 s | At 218, just after a recovery, the join took 2.2 times as long in RocksDB's iterator. The job kept up, so the finding was needless, though its measure may be true. |
 
 ## Wrong answers that the grader does not count
 
@@ -63,7 +66,8 @@ Every run's verdicts were read, span by span, beside the job's own counts. The g
 - **1431.** In `stock` at 402 to 407, "the job is falling behind its input: its backlog grows by 13049 records a second, while it reads 1898". It read 18,000, and the same reports' `backlog` fell by 12,000 a second. At 193 the same sentence was confirmed while the backlog fell.
 - **1432.** In `stock` at 108 to 111, "the job is flat out, and its throughput has fallen by degrees to 63% of what it was". It was working off a backlog, at 1.7 to 2 times its usual rate.
 - **1313, which is known.** In `pages` at 98 and `logins` at 99, a restart was advised for a whole second after the pauses had ended.
-- In `stock` at 240 and 241, a frozen TaskManager's verdict lost its confirmation and its advice for 2 s.
+- **1434.** In `stock` at 240 and 241, a frozen TaskManager's verdict lost its confirmation and its advice for 2 s.
+- In `invoices`, a hot key cost no throughput, and the job was never further behind than usual. It was rightly named, but 44 of its 75 s counted as harm, so a longer one would probably have paged.
 - A frozen TaskManager's sentence names one of its tasks, and not the process or the host.
 
-Four faults of `couriers` cost 5 to 19%, so they are not graded. All four were named rightly, apart from that one second at 223. Its pauses did not breach `latency=3s`, and the alert's clock stayed at 0, as it should.
+No healthy spell lasted much over 90 s, so the absence of needless pages says little. Lost packets cost `logins` and `invoices` nothing, and are not graded. Four faults of `couriers` cost 5 to 19%, so they are not graded. All four were named rightly, apart from that one second at 223. Its pauses did not breach `latency=3s`, and the alert's clock stayed at 0, as it should.
