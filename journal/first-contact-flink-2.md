@@ -71,3 +71,24 @@ Every run's verdicts were read, span by span, beside the job's own counts. The g
 - A frozen TaskManager's sentence names one of its tasks, and not the process or the host.
 
 No healthy spell lasted much over 90 s, so the absence of needless pages says little. Lost packets cost `logins` and `invoices` nothing, and are not graded. Four faults of `couriers` cost 5 to 19%, so they are not graded. All four were named rightly, apart from that one second at 223. Its pauses did not breach `latency=3s`, and the alert's clock stayed at 0, as it should.
+
+## Afterwards: 1430
+
+This bug had a part in four faults that were missed, and 7 of the 12 healthy seconds with a confirmed finding. `tcp_trouble.cpp` takes the shorter of a pair's two round trips, because a host that lacks CPU lengthens only the one toward it. But in a Flink job that is flat out, both hosts lack CPU, so both are long. Three times the usual and 1 ms were then enough to claim all of the job's harm.
+
+| option | result |
+|---|---|
+| Raise the floor from 1 ms to 15 ms. | It was not built. In the recordings, the false round trips of these programs were 1.0 to 5.8 ms, but true slow cards had 1.7 to 8 ms in `language`, `margins`, `encoder` and `ocean`. |
+| Raise it by the measured wait for a core, to 15 ms times the part of the window for which the less crowded host's workers waited. | This was chosen. |
+
+All finished recordings of drills were graded again, and only three changed. These are no longer figures at first contact.
+
+| recording | before | after |
+|---|---|---|
+| `logins`, `quota` | named in 33.9 s | 1.9 s |
+| `logs`, `poison-lines` | named in 16.4 s | 1.5 s |
+| `pages`, `more-hashes` | suspected in 2.5 s | 1.5 s |
+| `logins`, `hot-key` | missed | still missed, for a lead in its last second, when the other two hosts had little to do |
+| `logins`, healthy | 7 s confirmed | 4 s confirmed, and **one of them advises a restart** |
+
+That advice is bug 1435, which the false network had hidden by chance. At 9 s the job worked through 21,000 records a second, but its sources read 3,600, probably because debloating was shrinking its buffers. holdup takes the sources' reading for the throughput, so it saw a loss of 76%, and a cold JVM took the blame. Bug 1433 is the same measurement from the other side, with buffers that fill. Both need the records in flight to be counted, which was not done.

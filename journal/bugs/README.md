@@ -139,7 +139,7 @@ Each has a paragraph of its own, so that changes to two of them merge. When you 
 
 **1405.** An orderly restart of all peers, as in an upgrade, refuses up to 2 s of every job's events, and two reports are partial. Open, and a stated limit.
 
-**1430.** In a Flink job on busy cores, TCP round trips of 1 to 5 ms are called a slow network or link, at times confirmed, while the job is healthy or has another fault. [The drills](../first-contact-flink-2.md) found this and the next four. Open.
+**1430.** In a Flink job on busy cores, TCP round trips of 1 to 5 ms are called a slow network or link, at times confirmed, while the job is healthy or has another fault. [The drills](../first-contact-flink-2.md) found this and the next four. Mostly fixed, with `TcpTrouble.ARoundTripBetweenTwoHosts*`. It is open for a lead between hosts that are mostly idle.
 
 **1431.** For some seconds after a fault, a stream whose backlog shrinks is said to be falling behind, with figures that it never had. Open.
 
@@ -148,6 +148,8 @@ Each has a paragraph of its own, so that changes to two of them merge. When you 
 **1433.** While small records pile up in Flink's buffers behind a slow card, health is `fine` and the right verdict is only a lead, for 15 s. Open.
 
 **1434.** While a TaskManager stays frozen, its confirmed `silent_worker` can turn to a lead or to `unexplained` for a second or two. Open.
+
+**1435.** As a Flink job with buffer debloating starts, its sources read little while its buffers drain. That counts as a loss, so a cold JVM drew advice to restart for a second. The false network of 1430 [had hidden it](../first-contact-flink-2.md#afterwards-1430). Open.
 
 **1450.** In a pipeline of three ranks, a slow card at the last was a lead on the middle one's network. [The drills](../first-contact-spark-pytorch-and-dask-2.md) found this and the next three in bbf8fe33, and their entry has the causes. Open.
 

@@ -150,6 +150,22 @@ TEST(TcpTrouble, AcknowledgementsThatAReceiverHoldsBackAreNotItsNetworks) {
               ElementsAre("slow_network, a lead"));
 }
 
+TEST(TcpTrouble, ARoundTripBetweenTwoHostsThatWaitForCoresMustBeLongerThanThatExplains) {
+  const auto host_named = [](Nanos round_trip, WorkerId crowded_from, WorkerId crowded_to) {
+    TcpFigures queued = kQueued;
+    queued.round_trip_ns = round_trip;
+    Script script =
+        Training{[&](WorkerId from, WorkerId to) { return from == 2 || to == 2 ? queued : kSound; }}.write();
+    for (WorkerId id = crowded_from; id <= crowded_to; ++id) {
+      for (auto& [time, signs] : script[id].vitals) signs.run_queue_ns = ms(500);
+    }
+    return reports(script, kTcpWindows).back()["verdict"].value("host", "");
+  };
+  EXPECT_EQ(host_named(ms(5), 0, 3), "");
+  EXPECT_EQ(host_named(ms(30), 0, 3), "h2");
+  EXPECT_EQ(host_named(ms(5), 2, 2), "h2");
+}
+
 TEST(TcpTrouble, AQueueThatMoreTrafficExplainsIsNoFaultOfTheCard) {
   const auto busier = [](WorkerId from, WorkerId to) {
     TcpFigures figures = queued_at_two(from, to);

@@ -74,7 +74,21 @@ PairPast most_that_is_usual(const TcpPast& pairs) {
   return most;
 }
 
+// For how much of the window each host's workers waited for a core, in all.
+std::map<std::string_view, Nanos> core_waits_by_host(const Observation& seen) {
+  std::map<std::string_view, Nanos> waits;
+  for (const WorkerFacts& worker : seen.workers) {
+    Nanos& wait = waits[worker.names.host];
+    wait = std::min(kWindowLength, wait + worker.vitals.run_queue_ns.value_or(0));
+  }
+  return waits;
+}
+
 std::vector<JudgedPair> judge_pairs(const Case& now, TcpPast& pasts) {
+  const std::map<std::string_view, Nanos> core_waits = core_waits_by_host(now.seen);
+  const auto lateness_at = [&](WorkerId end) {
+    return times(kScheduling, of_window(core_waits.at(now.seen.workers[end].names.host)));
+  };
   const PairPast newcomer = most_that_is_usual(pasts);
   for (auto& [key, past] : pasts) fade(past);
   std::vector<JudgedPair> judged;
@@ -89,8 +103,9 @@ std::vector<JudgedPair> judge_pairs(const Case& now, TcpPast& pasts) {
     }
     // A round trip is sampled only once a window, so it takes less to stay in trouble.
     const Ratio factor = past.troubled > 0 && !pair.is_lossy() ? kGross : kTroubleFactor;
+    const Nanos least = std::max(kMillisecond, std::min(lateness_at(ways[0].from), lateness_at(ways[0].to)));
     pair.is_delayed =
-        past.usual_round_trip > 0 && past.round_trip >= std::max(times(past.usual_round_trip, factor), kMillisecond);
+        past.usual_round_trip > 0 && past.round_trip >= std::max(times(past.usual_round_trip, factor), least);
     past.troubled = pair.is_troubled() ? std::min(past.troubled, kLasting) + 1 : 0;
   }
   return judged;

@@ -2,7 +2,8 @@
 //
 // A pair is in trouble if one way loses far more packets than it did, or if its round trip is far longer than it was
 // though it carries no more. A host that lacks CPU acknowledges late, which lengthens only the round trips toward it,
-// whereas a full queue is on every round trip through it. So a pair's round trip is the shorter of its two.
+// whereas a full queue is on every round trip through it. So a pair's round trip is the shorter of its two. If both
+// hosts lack CPU then both are longer, so it must also exceed what their waits for a core can explain.
 //
 // The fault is a host's if the pairs in trouble meet there and others are clear. It is the whole network's if few are
 // clear, and otherwise one pair's. Trouble that the job has had from its start is its usual, and is not found.
