@@ -31,6 +31,13 @@ Each ran once, with one seed. The longest recording call was not checked.
 
 No acknowledged event was lost, and all 1,880 reports of those jobs replayed.
 
+## Cells
+
+Three cells of three peers ran 35 jobs, on a build from just before cells landed. Each job's processes were given the addresses of different cells, and a new job began every 6 s. Eleven faults killed, paused or cut off a whole cell, cut two cells apart, or killed or wiped a peer.
+
+All 1.2M acknowledged events were counted, no report was revised or falsely complete, and all 2,359 replayed. Every job got reports, and three programs with one default name each kept a form of their own. The four steady jobs were late or partial only while their own cell was killed or paused.
+The checker also flagged lists of jobs that gave no last window. Those that I read were of a cell that was cut off, which the manual marks `unavailable`. Restoring a cell, and cells with credentials, were not tried. Neither were small reports and the focus.
+
 ## What 0.5.0 stored
 
 Its peers recorded 35 jobs as a fleet, one with an incident, and were killed. The new peers served the same bytes for every job's reports, incidents and pins, also from a peer that was then wiped. In a run with one job, the old events were exported and analysed, and a new launch continued the chain of reports.
