@@ -25,7 +25,7 @@ Three rules follow for new code.
 
 ## Where the code stands
 
-`analysis/judge/measures/totals.*` is that one place, and `Case::totals` holds the result. It is still made from all rows, as there is no focus yet.
+`analysis/judge/measures/totals.*` is that one place, and `Case::totals` holds the result. [The focus](focus.md) has since been built. The totals are made from all rows, and the figures below read either `Case::job()` or the focus, whose sample is steady.
 Where a rule needs one particular worker, such as the source with the largest backlog, the totals name it as the place of a maximum. That worker must then be in the focus.
 
 A stream's flow, the cycle, the backlog's growth and the records of a job in lock step read only totals. These older figures of the whole job still loop over rows, and must move before a focus can ship:

@@ -3,7 +3,7 @@
 import {blamesWorker} from "./culprit.js";
 import {heading, html, table} from "./dom.js";
 import {linkToPart} from "./place.js";
-import {rowOf} from "./rows.js";
+import {onlySome, rowOf} from "./rows.js";
 import {byName, count, duration, median, percent, plural, times, workerName} from "./words.js";
 
 const MAX_MATCHES = 12, MAX_ROWS = 200;
@@ -53,7 +53,9 @@ function matchesView(report, query) {
   return [
     heading(`Matches for “${query}”`,
       found.length > MAX_MATCHES ? `the first ${MAX_MATCHES} of ${count(found.length)}` : ""),
-    found.length === 0 ? html("p", {class: "muted"}, "No worker, process or host of this job has that in its name.")
+    report.focus && html("p", {class: "muted"}, onlySome(report)),
+    found.length === 0 ? html("p", {class: "muted"},
+      `No worker, process or host of this ${report.focus ? "report" : "job"} has that in its name.`)
       : table(["Name", "Is", "Path share", "Busy", ""], found.slice(0, MAX_MATCHES).map(({field, name, members}) => [
         field === "worker" ? workerLink(members[0]) : partLink(field, name),
         field === "worker" ? ["a worker", members[0].host].filter(Boolean).join(" on ")
@@ -75,7 +77,7 @@ function partView(report, field, name) {
   const title = field === "worker" ? workerName(rowOf(report.workers, name) || {worker: name})
     : `${field === "host" ? "Host" : "Process"} ${name}`;
   const close = html("a", {class: "hint", href: linkToPart({})}, "Close");
-  if (!groups.has(name)) return [heading(title, "is not part of the job in this second", close)];
+  if (!groups.has(name)) return [heading(title, onlySome(report) || "is not part of the job in this second", close)];
   const members = groups.get(name);
   const others = [...groups].filter(([other]) => other !== name && other !== undefined).map(([, workers]) => workers);
   const pace = paceAgainst(others.flat());

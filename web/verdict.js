@@ -6,7 +6,7 @@ import {causeOf, ends, headline, restartAdvice, sentence, subject} from "./findi
 import {partLink} from "./lookup.js";
 import {ignoredSettings, objectiveFacts, unmetObjectives} from "./objectives.js";
 import {linkToPart} from "./place.js";
-import {rowOf} from "./rows.js";
+import {rowOf, sizeOf} from "./rows.js";
 import {suspectsTable} from "./suspects.js";
 import {
   KINDS, capital, count, duration, isFinding, isHarmed, partLost, percent, plural, qualifier, someOf, times, toneOf,
@@ -35,7 +35,7 @@ export function summary(report) {
 
 // Only a complete report may look like good news.
 function gist(report) {
-  const {verdict, complete, missing, workers, events, health = {}} = report;
+  const {verdict, complete, missing, events, health = {}} = report;
   if (isFinding(verdict.kind)) {
     const label = [KINDS[verdict.kind] || verdict.kind, qualifier(verdict)].filter(Boolean).join(", ");
     return {tone: toneOf(verdict, health.state), label, title: headline(verdict)};
@@ -48,9 +48,9 @@ function gist(report) {
   const title = complete ? "There is no verdict for this second"
     : onlyReplaced(report) ? "A process that was replaced may still be running"
       : lacking(report) === 0 ? (missing.length > 0 ? "Events of another launch were refused" : "Events are missing")
-        : events === 0 && lacking(report) === workers.length ? "No events came from any worker"
+        : events === 0 && lacking(report) === sizeOf(report) ? "No events came from any worker"
           : lost.length === 1 ? `No events come from process ${lost[0]}`
-            : `Events are missing from ${count(lacking(report))} of ${plural(workers.length, "worker")}`;
+            : `Events are missing from ${count(lacking(report))} of ${plural(sizeOf(report), "worker")}`;
   return {tone: "warn", label: KINDS.unknown, title};
 }
 
@@ -82,17 +82,18 @@ const factList = list => list.some(Boolean) && html("dl", {class: "facts"},
   list.filter(Boolean).map(([name, value, tone]) =>
     html("div", {class: tone}, html("dt", {}, term(name)), html("dd", {}, value))));
 
-function deliveries({workers, had_ended: ended = 0, absent = 0}) {
-  const all = plural(workers.length, "worker");
+function deliveries(report) {
+  const {had_ended: ended = 0, absent = 0} = report;
+  const all = plural(sizeOf(report), "worker");
   if (ended + absent === 0) return `All ${all}`;
-  return [`${count(workers.length - ended - absent)} of ${all}`, ended > 0 && `${count(ended)} had ended`,
+  return [`${count(sizeOf(report) - ended - absent)} of ${all}`, ended > 0 && `${count(ended)} had ended`,
     absent > 0 && `${count(absent)} had not joined`].filter(Boolean).join("; ");
 }
 
 function facts(report, when, live) {
-  const {verdict, complete, missing, workers, health} = report;
+  const {verdict, complete, missing, health} = report;
   const finding = isFinding(verdict.kind);
-  const gap = lacking(report) > 0 ? `${count(lacking(report))} of ${count(workers.length)} missing`
+  const gap = lacking(report) > 0 ? `${count(lacking(report))} of ${count(sizeOf(report))} missing`
     : onlyReplaced(report) ? "Replaced process unheard"
       : missing.length > 0 ? "Another launch refused" : "Storage lost";
   return [

@@ -3,7 +3,7 @@
 import {SHARE_STEPS, aboutLinks, blamesWorker, heat} from "./culprit.js";
 import {choices, heading, html, legend, svg} from "./dom.js";
 import {go, link, linkToPart, only} from "./place.js";
-import {rowOf} from "./rows.js";
+import {onlySome, rowOf} from "./rows.js";
 import {byName, count, percent, plural} from "./words.js";
 
 const BUSY_STEPS = [0.1, 0.3, 0.5, 0.7, 0.9];
@@ -88,6 +88,7 @@ export function workersCard({report, here}, width) {
       host && html("figcaption", {title: host, class: members.some(one => blamesWorker(report, one)) && "bad"},
         html("a", {href: linkToPart({[members[0].host ? "host" : "process"]: host}), tabindex: -1}, labels[i])),
       grid(members, size, width, classOf)))),
+    report.focus && html("p", {class: "muted"}, onlySome(report)),
     legend([["heat-0", "less"], ...steps, byLink ? ["link-end", "at a slow link"] : ["culprit", "the culprit"],
       ["partial", "events missing"]]),
     html("p", {class: chosen ? "detail" : "detail muted", role: "status"},

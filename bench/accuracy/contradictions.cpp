@@ -99,7 +99,8 @@ std::string Proofreader::read(const Report& report) {
   if (says(verdict, {"holds the job up"}) && !report.at("missing").empty()) return beside("missing workers");
   const auto lacking =
       std::ranges::count_if(report.at("missing"), [](const Report& gap) { return gap.at("reason") != "refused"; });
-  if (kind == "none" && lacking > 0 && 2 * lacking >= std::ssize(report.at("workers")))
+  if (kind == "none" && lacking > 0 &&
+      2 * lacking >= report.value("focus", Report::object()).value("of", std::ssize(report.at("workers"))))
     return beside("half of the workers missing");
   Report accused = verdict.value("others", Report::array());
   accused.insert(accused.end(), {verdict, verdict.value("second", Report::object())});

@@ -63,7 +63,7 @@ int bench(int argc, char** argv) {
   synth::Scenario scenario{.seed = static_cast<std::uint64_t>(std::time(nullptr))};
   int repeats = 5, backlog_s = 0, between_halves_ms = 0, silent = 0;
   int windows = 3;  // a fault that is there from the start is named in the third
-  bool elastic = false, churn = false, full = false;
+  bool elastic = false, churn = false, full = false, all_rows = false;
   CLI::App app("Times the analysis engine on the virtual synthetic job");
   app.add_option("--workers", settings.workers)->check(CLI::Range(8, 16'384));
   app.add_option("--rate", settings.rate, "Events a second from each worker");
@@ -78,6 +78,7 @@ int bench(int argc, char** argv) {
   app.add_flag("--elastic", elastic, "The job does not declare its workers");
   app.add_flag("--churn", churn, "A worker joins and leaves in every window")->needs("--elastic");
   app.add_flag("--full", full, "Match all messages, as in a small job");
+  app.add_flag("--all-rows", all_rows, "Judge every worker, as in a small job");
   CLI11_PARSE(app, argc, argv);
   scenario.backlog = backlog_s * kSecond;
   scenario.between_halves = between_halves_ms * kMillisecond;
@@ -97,7 +98,8 @@ int bench(int argc, char** argv) {
   }
   fmt::print("seed {}: {:.1f}M events a second, of {:.2f} bytes\n", scenario.seed, events / windows / 1e6,
              stored / events);
-  const analysis::WindowSpec spec{"bench", 1, elastic ? 0 : settings.workers, kFirst, window_at(scenario.start)};
+  analysis::WindowSpec spec{"bench", 1, elastic ? 0 : settings.workers, kFirst, window_at(scenario.start)};
+  if (all_rows) spec.focus = UINT32_MAX;
   bool right = true;
   std::vector<double> costs;
   for (int repeat = 0; repeat < repeats; ++repeat) {
@@ -108,7 +110,8 @@ int bench(int argc, char** argv) {
       fmt::print(" {} {:.2f},", kParts.at(part), run.cpu_ns.at(part) / events);
     fmt::print(" {} {}, digest {:08x}\n", run.verdict.value("kind", ""), run.verdict.value("worker", -1),
                static_cast<std::uint32_t>(hash(run.reports)));
-    fmt::print("  ms for each report: {:.2f}\n", fmt::join(run.report_ms, " "));
+    fmt::print("  ms for each report: {:.2f}; {} kB each\n", fmt::join(run.report_ms, " "),
+               run.reports.size() / run.report_ms.size() / 1000);
     costs.push_back(run.total_ns() / events);
     right &= silent > 0 || run.verdict.value("worker", -1) == kStraggler;
   }

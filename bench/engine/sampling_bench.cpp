@@ -1,6 +1,8 @@
 // What sampling costs in answers. It draws large virtual jobs with a fault each, analyses them with all messages
 // matched and with a sample, and grades both. It exits with 1 if sampling loses a fault, or accuses a machine that
 // is innocent and that full matching never accuses.
+//
+// With --focus it does the same for the judge's focus, against all rows, on jobs of thousands of workers.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
@@ -28,7 +30,7 @@ struct Job {
   synth::Scenario scenario;
 };
 
-Job draw(std::uint64_t seed, std::uint32_t most_workers) {
+Job draw(std::uint64_t seed, std::uint32_t most_workers, bool for_focus) {
   std::mt19937_64 random(seed);
   const auto between = [&](double least, double most) {
     return least * std::pow(most / least, std::uniform_real_distribution()(random));
@@ -39,6 +41,10 @@ Job draw(std::uint64_t seed, std::uint32_t most_workers) {
   Job job{.shape = shape_name, .scenario = {.start = window_start(kFirst), .seed = seed, .shape = shape}};
   job.settings.workers = static_cast<std::uint32_t>(between(most_workers / 8.0, most_workers)) * (sparse ? 8 : 1);
   job.settings.rate = sparse ? 5000 : 150'000;
+  if (for_focus) {
+    job.settings.workers = static_cast<std::uint32_t>(between(2048, 4096));
+    job.settings.rate = is_training(shape) ? 300 : sparse ? 1000 : 2000;
+  }
   job.stretch = is_training(shape) ? kTrainingStretch : 1;
   const WorkerId worker = random() % job.settings.workers;
   const WorkerId other = (worker + 1 + random() % (job.settings.workers - 1)) % job.settings.workers;
@@ -59,22 +65,33 @@ Job draw(std::uint64_t seed, std::uint32_t most_workers) {
 struct Grades {
   std::string windows;  // '+' if it names the fault, 'x' if something else, and '.' if nobody
   std::set<nlohmann::json> wrongly_accused;
+  int suspected = 0;  // windows of the fault in which it is the first suspect
 
   int count(char grade) const { return static_cast<int>(std::ranges::count(windows, grade)); }
 };
 
-Grades grade(const Job& job, Recording& recording, WindowId end, analysis::Matching matching) {
+std::vector<nlohmann::json> names_in(const nlohmann::json& finding) {
+  std::vector<nlohmann::json> named;
+  for (const char* field : kFields) {
+    if (finding.contains(field)) named.push_back(finding[field]);
+  }
+  return named;
+}
+
+Grades grade(const Job& job, Recording& recording, WindowId end, analysis::Matching matching, bool all_rows) {
   Grades grades;
-  const analysis::WindowSpec spec{"bench", 1, job.settings.workers, kFirst, kFirst};
+  analysis::WindowSpec spec{"bench", 1, job.settings.workers, kFirst, kFirst};
+  if (all_rows) spec.focus = UINT32_MAX;
   for (const std::string& report : analyse(recording, spec, end, matching, [](std::string_view /*step*/) {})) {
-    const nlohmann::json verdict = nlohmann::json::parse(report).at("verdict");
-    std::vector<nlohmann::json> named;
-    for (const char* field : kFields) {
-      if (verdict.contains(field)) named.push_back(verdict[field]);
-    }
-    const bool right =
-        std::ssize(grades.windows) >= kHealthyWindows * job.stretch &&
-        std::ranges::any_of(named, [&](const nlohmann::json& name) { return job.guilty.contains(name); });
+    const nlohmann::json parsed = nlohmann::json::parse(report);
+    const auto is_right = [&](const nlohmann::json& finding) {
+      return std::ssize(grades.windows) >= kHealthyWindows * job.stretch &&
+             std::ranges::any_of(names_in(finding),
+                                 [&](const nlohmann::json& name) { return job.guilty.contains(name); });
+    };
+    const std::vector<nlohmann::json> named = names_in(parsed.at("verdict"));
+    const bool right = is_right(parsed["verdict"]);
+    grades.suspected += !parsed.at("suspects").empty() && is_right(parsed["suspects"][0]) ? 1 : 0;
     grades.windows += named.empty() ? '.' : right ? '+' : 'x';
     if (!right) grades.wrongly_accused.insert(named.begin(), named.end());
   }
@@ -86,30 +103,34 @@ int bench(int argc, char** argv) {
   std::size_t jobs = 100;
   std::uint32_t most_workers = 400;
   unsigned threads = 1;
+  bool focus = false;
   CLI::App app("Compares the verdicts of sampled and of full matching on large virtual jobs");
   app.add_option("--jobs", jobs);
   app.add_option("--first-seed", first_seed);
   app.add_option("--most-workers", most_workers, "Of a busy job; a sparse one has eight times as many")
       ->check(CLI::Range(64, 1000));
+  app.add_flag("--focus", focus, "Compare the judge's focus with all rows, in jobs of 2,048 to 4,096 workers");
   app.add_option("--threads", threads)->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
 
   struct Count {
-    int jobs = 0, found = 0, right = 0, wrong = 0;
+    int jobs = 0, found = 0, right = 0, wrong = 0, suspected = 0;
 
     void add(const Grades& grades) {
-      *this = {jobs + 1, found + std::min(grades.count('+'), 1), right + grades.count('+'), wrong + grades.count('x')};
+      *this = {jobs + 1, found + std::min(grades.count('+'), 1), right + grades.count('+'), wrong + grades.count('x'),
+               suspected + grades.suspected};
     }
   };
   std::map<std::string, std::pair<Count, Count>> counts;
   int worse = 0;
   std::mutex mutex;
   traces::Pool(threads).for_each(jobs, [&](std::size_t number) {
-    const Job job = draw(first_seed + number, most_workers);
+    const Job job = draw(first_seed + number, most_workers, focus);
     const WindowId end = kFirst + (kHealthyWindows + kFaultyWindows) * job.stretch;
     Recording recording = record(job.settings, job.scenario, end);
-    const Grades full = grade(job, recording, end, analysis::Matching::full);
-    const Grades sampled = grade(job, recording, end, analysis::Matching::sampled);
+    const Grades full =
+        grade(job, recording, end, focus ? analysis::Matching::sampled : analysis::Matching::full, true);
+    const Grades sampled = grade(job, recording, end, analysis::Matching::sampled, !focus);
     const bool is_worse = (full.count('+') > 0 && sampled.count('+') == 0) ||
                           !std::ranges::includes(full.wrongly_accused, sampled.wrongly_accused, std::less());
     const std::lock_guard lock(mutex);
@@ -125,8 +146,9 @@ int bench(int argc, char** argv) {
   fmt::print("In full, and sampled:\n");
   for (const auto& [shape, both] : counts) {
     const auto& [full, sampled] = both;
-    fmt::print("{:9} {} jobs; faults found {} {}; right windows {} {}; wrong windows {} {}\n", shape, full.jobs,
-               full.found, sampled.found, full.right, sampled.right, full.wrong, sampled.wrong);
+    fmt::print("{:9} {} jobs; faults found {} {}; right windows {} {}; wrong windows {} {}; first suspect {} {}\n",
+               shape, full.jobs, full.found, sampled.found, full.right, sampled.right, full.wrong, sampled.wrong,
+               full.suspected, sampled.suspected);
   }
   return worse == 0 ? 0 : 1;
 }

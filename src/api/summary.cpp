@@ -30,6 +30,13 @@ Health health_of(simdjson::dom::element report) {
           std::max(number("failed_checkpoints"), 0.0F)};
 }
 
+// The job's, though the report may have rows for only a focus. An outline has their number in place of the rows.
+std::size_t count_workers_in(simdjson::dom::element report) {
+  if (report["focus"].is_object()) return report["focus"]["of"].get_uint64();
+  const simdjson::dom::element workers = report["workers"];
+  return workers.is_array() ? workers.get_array().size() : workers.get_uint64().value();
+}
+
 // If no worker runs, and some are silent: whether all of those were told to stop. A worker that the job
 // carried on without has left, though reports still list it.
 std::optional<bool> terminated_if_down(simdjson::dom::element report) {
@@ -39,13 +46,17 @@ std::optional<bool> terminated_if_down(simdjson::dom::element report) {
     if (worker["reason"].get(reason) == simdjson::SUCCESS && reason == "silent") ++silent;
     terminated += worker["terminated"].error() == simdjson::SUCCESS ? 1 : 0;
   }
+  const auto in_focus = [&](const char* count) -> std::size_t {
+    return report["focus"][count].is_uint64() ? report["focus"][count].get_uint64().value() : 0;
+  };
   const auto written_off = report["state"]["written_off"];
-  const std::size_t left = std::max(terminated, written_off.is_array() ? written_off.get_array().size() : 0);
+  const std::size_t left =
+      std::max({terminated, in_focus("written_off"), written_off.is_array() ? written_off.get_array().size() : 0});
   if (silent <= left && terminated == 0) return std::nullopt;
   const simdjson::dom::array workers = report["workers"].get_array();
   for (const simdjson::dom::element worker : workers)
     ended += worker["ended"].is_bool() || worker["absent"].is_bool() ? 1 : 0;
-  if (silent + ended < workers.size()) return std::nullopt;
+  if (silent + std::max(ended, in_focus("ended")) < count_workers_in(report)) return std::nullopt;
   return left >= silent;
 }
 
@@ -115,12 +126,11 @@ Summary summarize(const std::string& report) {
   thread_local simdjson::dom::parser parser;
   const simdjson::dom::element root = parser.parse(report);
   analysis::check_report_version(root["version"].get_int64());
-  const simdjson::dom::element verdict = root["verdict"], workers = root["workers"];
+  const simdjson::dom::element verdict = root["verdict"];
   Summary summary{
       .window = root["window"].get_int64(),
       .generation = static_cast<std::uint32_t>(root["generation"].get_uint64()),
-      .workers =
-          static_cast<std::uint32_t>(workers.is_array() ? workers.get_array().size() : workers.get_uint64().value()),
+      .workers = static_cast<std::uint32_t>(count_workers_in(root)),
       .missing = static_cast<std::uint32_t>(root["missing"].get_array().size()),
       .events = root["events"].get_uint64(),
       .complete = root["complete"].get_bool(),

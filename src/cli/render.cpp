@@ -29,6 +29,7 @@ std::string capitalized(std::string words) {
 
 // An outline has their number in place of their rows.
 std::size_t workers_in(const Json& report) {
+  if (report.contains("focus")) return report["focus"].at("of");
   const Json& workers = report.at("workers");
   return workers.is_array() ? workers.size() : workers.get<std::size_t>();
 }

@@ -236,7 +236,8 @@ void BundleReader::damaged(std::string_view cause) const {
   throw Error(fmt::format("{} is damaged before byte {}: {}", input_.name(), bytes_read_, cause));
 }
 
-void replay(BundleReader& bundle, Pool& pool, const ReplaySink& sink) {
+void replay(BundleReader& bundle, Pool& pool, const ReplaySink& sink,
+            const std::function<void(analysis::WindowSpec&)>& amend) {
   std::deque<std::string> published;
   const auto compare = [&](const std::string& report) {
     sink(report, published.front());
@@ -245,6 +246,7 @@ void replay(BundleReader& bundle, Pool& pool, const ReplaySink& sink) {
   Analyzer analyzer(pool, compare, bundle.previous(), [&](SliceId slice) { return bundle.load_horizon(slice); });
   while (std::optional<BundledWindow> window = bundle.next()) {
     published.push_back(std::move(window->report));
+    if (amend) amend(window->sealed.spec);
     analyzer.add(std::move(window->sealed), window->reload);
   }
   analyzer.flush();

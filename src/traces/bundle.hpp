@@ -148,6 +148,7 @@ class BundleReader {
 
 // Computes a bundle's reports again, in order, and gives each with the one that was published.
 using ReplaySink = std::function<void(const std::string& recomputed, const std::string& published)>;
-void replay(BundleReader& bundle, Pool& pool, const ReplaySink& sink);
+void replay(BundleReader& bundle, Pool& pool, const ReplaySink& sink,
+            const std::function<void(analysis::WindowSpec&)>& amend = nullptr);
 
 }  // namespace holdup::traces

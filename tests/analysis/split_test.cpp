@@ -4,7 +4,6 @@
 #include "analysis/damage.hpp"
 #include "analysis/elastic.hpp"
 #include "analysis/random_job.hpp"
-#include "analysis/slice/last_entries.hpp"
 #include "analysis/slice/question.hpp"
 #include "analysis/split_slice.hpp"
 
@@ -95,7 +94,7 @@ TEST(Split, AWalkThroughALargeGroupPullsOnlyThoseThatEnteredLast) {
 }
 
 TEST(Split, SoManyCollectivesThatTheSurveyGivesUpLeaveTheSamePath) {
-  constexpr WorkerId kRanks = kMostOfSmallGroup + 1;
+  constexpr WorkerId kRanks = 65;  // the least that make a large group
   // In the second job each rank is in more groups than it has marks for.
   for (const auto& [groups, step] : {std::pair(1U, ms(100) / 9000), std::pair(5000U, ms(100) / 5000)}) {
     const Script script = meeting_in(

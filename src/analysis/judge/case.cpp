@@ -90,6 +90,24 @@ Case::Case(const Observation& observation, const Past& past)
   withholds = driver_withholds(*this);
 }
 
+Case::Case(const Case& of_job, const Observation& observation, const Past& past)
+    : whole(&of_job),
+      seen(observation),
+      before(past),
+      fillers(of_job.fillers),
+      totals(of_job.totals),
+      arrears(of_job.arrears),
+      path_step(of_job.path_step),
+      step(of_job.step),
+      span(of_job.span),
+      active(of_job.active),
+      longest_running(of_job.longest_running),
+      since_end(of_job.since_end),
+      on_one_host(of_job.on_one_host),
+      keeps_up(of_job.keeps_up),
+      has_gaps(of_job.has_gaps),
+      withholds(of_job.withholds) {}
+
 bool Case::shows_speed() const { return seen.spec.shed == 0 || seen.covers(kStepsForSpeed * usual_step_of(*this)); }
 
 bool Case::shows_loads() const { return seen.spec.shed == 0 || seen.covers(kStepsForLoads * usual_step_of(*this)); }
@@ -124,7 +142,7 @@ bool Case::share_a_machine(PieceId a, PieceId b) const {
 
 std::strong_ordering Case::missing_against_rest() const {
   std::size_t missing = 0, expected = 0;
-  for (const Member& member : members) {
+  for (const Member& member : job().members) {
     missing += member.is_whole() ? 0 : 1;
     expected += !member.is_whole() || member.life != Life::ended ? 1 : 0;
   }

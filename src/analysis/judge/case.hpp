@@ -16,7 +16,13 @@ inline int windows_in(Nanos step) {
 struct Case {
   // `past` has a member for each worker.
   Case(const Observation& observation, const Past& past);
+  // Of a focus. It copies every figure of the whole job, and leaves what has an entry for each worker to the caller.
+  Case(const Case& of_job, const Observation& observation, const Past& past);
 
+  // With all of the job's workers, where this one may have only a focus. Its indexes are its own.
+  const Case& job() const { return whole == nullptr ? *this : *whole; }
+
+  const Case* whole = nullptr;
   const Observation& seen;
   const Past& before;
   std::set<std::string> fillers;

@@ -102,7 +102,7 @@ bool has_outgrown_its_rates(const Case& now, const Symptom& symptom, const Past&
 
 void allow_for_scaling(const Case& now, Symptom& symptom, Past& next) {
   if (!now.seen.spec.is_elastic()) return;
-  const int alive = static_cast<int>(std::ranges::count_if(now.members, &Member::is_alive));
+  const int alive = static_cast<int>(std::ranges::count_if(now.job().members, &Member::is_alive));
   follow_size(now, alive, next);
   if (!has_shrunk_as_meant(now, symptom, alive, next) && !has_outgrown_its_rates(now, symptom, next)) return;
   const auto of_a_rate = [](const auto& entry) { return is_a_rate(entry.first); };

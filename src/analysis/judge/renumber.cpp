@@ -11,7 +11,8 @@ class PastMover {
   explicit PastMover(const Renumbering& moves) : moves_(moves) {}
 
   void move(Past& past) const {
-    move_members(past.members);
+    moves_.move_rows(past.members);
+    rename_crews(past.members);
     renumber(moves_, past.arrears);
     for (auto& [op, stage] : past.stages) moves_.apply_to_keys(stage.instances);
     const auto lacks_an_end = [](const auto& link) { return std::min(link.first.first, link.first.second) < 0; };
@@ -41,15 +42,6 @@ class PastMover {
   }
 
  private:
-  // A crew goes by its first worker, who may have left.
-  void move_members(std::vector<Member>& members) const {
-    moves_.move_rows(members);
-    std::map<WorkerId, WorkerId> firsts;
-    for (WorkerId id = 0; id < members.size(); ++id) {
-      if (WorkerId& crew = members[id].crew; crew != kNoPeer) crew = firsts.try_emplace(crew, id).first->second;
-    }
-  }
-
   // A stage stays the culprit without the workers in which that showed.
   void move_incident(Incident& incident) const {
     keep_or_reset(incident.origin);

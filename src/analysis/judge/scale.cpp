@@ -5,7 +5,7 @@ namespace holdup::analysis {
 std::optional<Finding> find_shrunk_stage(const Case& now, const Symptom& symptom, const Past& next) {
   const auto is_gone = [](const Member& member) { return member.life == Life::ended && member.is_whole(); };
   if (!symptom.is_slower() || !symptom.halted.empty() ||
-      std::ssize(now.members) - std::ranges::count_if(now.members, is_gone) >= now.before.usual_workers)
+      std::ssize(now.job().members) - std::ranges::count_if(now.job().members, is_gone) >= now.before.usual_workers)
     return std::nullopt;
   std::vector<Finding> shrunk;
   Ratio on_path = 0;
@@ -39,7 +39,7 @@ std::optional<Finding> find_shrunk_stage(const Case& now, const Symptom& symptom
 
 // What the loss of workers costs takes some steps to show.
 void learn_scale(const Case& now, Past& next) {
-  const int alive = static_cast<int>(std::ranges::count_if(now.members, &Member::is_alive));
+  const int alive = static_cast<int>(std::ranges::count_if(now.job().members, &Member::is_alive));
   if (alive >= next.usual_workers || now.since_end >= kRateSteps * now.span * kSlicesPerWindow) {
     next.usual_workers = alive;
     return;

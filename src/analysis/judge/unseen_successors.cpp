@@ -9,8 +9,8 @@ bool had_ended(const Case& now, WorkerId id) {
 }
 
 int count_ended_receivers(const Case& now) {
-  return static_cast<int>(std::ranges::count_if(now.seen.ids(), [&](WorkerId id) {
-    return had_ended(now, id) && now.seen.workers[id].total(&WorkerSummary::addressed) > 0;
+  return static_cast<int>(std::ranges::count_if(now.job().seen.ids(), [&job = now.job()](WorkerId id) {
+    return had_ended(job, id) && job.seen.workers[id].total(&WorkerSummary::addressed) > 0;
   }));
 }
 

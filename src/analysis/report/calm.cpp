@@ -12,17 +12,17 @@ namespace holdup::analysis {
 namespace {
 
 std::ptrdiff_t count_missing(const Case& now) {
-  return std::ranges::count_if(now.members, [](const Member& member) { return !member.is_whole(); });
+  return std::ranges::count_if(now.job().members, [](const Member& member) { return !member.is_whole(); });
 }
 
 // "2 of 8 workers, in tm-1 on rack4".
 std::string describe_missing(const Case& now) {
   constexpr std::size_t kMostPlaces = 3;
   std::set<std::string> places;
-  for (const Member& member : now.members) {
+  for (const Member& member : now.job().members) {
     if (!member.is_whole()) places.insert(place(member.names.process, member.names.host));
   }
-  std::string count = fmt::format("{} of {} workers", count_missing(now), now.members.size());
+  std::string count = fmt::format("{} of {} workers", count_missing(now), now.job().members.size());
   if (places.empty() || places.contains("") || places.size() > kMostPlaces) return count;
   return fmt::format("{}, in {}", count, fmt::join(places, " and "));
 }
@@ -296,7 +296,7 @@ Words describe_calm(const Case& now, const Verdict& verdict) {
     return {"No fault shows in the events that arrived." + caveat,
             "Find out why events are missing, before you take this for an all-clear."};
   }
-  if (const auto gone = std::ranges::count_if(now.members, [](const Member& m) { return m.written_off > 0; })) {
+  if (const auto gone = std::ranges::count_if(now.job().members, [](const Member& m) { return m.written_off > 0; })) {
     return {fmt::format("No fault shows. The job has carried on without {} worker{} whose last events are lacking.",
                         gone, gone == 1 ? "" : "s"),
             "If that was not meant, find out from the job's logs why they stopped."};

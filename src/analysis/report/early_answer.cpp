@@ -18,6 +18,8 @@ class Absences {
       if (row.value("absent", false)) absent_.insert(row.at("worker").get<WorkerId>());
       expected_ += absent_.contains(row.at("worker")) || !row.value("ended", false) ? 1 : 0;
     }
+    if (const auto focus = report.find("focus"); focus != report.end())
+      expected_ = std::max(absent_.size(), focus->at("of").get<std::size_t>() - focus->value("ended", std::size_t{0}));
   }
 
   bool any() const { return !absent_.empty(); }

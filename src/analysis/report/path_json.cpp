@@ -182,12 +182,12 @@ void write_trace(const Case& now, JsonWriter& json) {
 }  // namespace
 
 void write_path(const Case& now, const Blocked& blocked, std::span<const Hop> chain, JsonWriter& json) {
-  write_shares(now, json);
+  write_shares(now.job(), json);
   write_blocked(now, blocked, json);
   write_chain(now, chain, json);
-  write_operators(now, json);
-  write_edges(now, json);
-  write_trace(now, json);
+  write_operators(now.job(), json);
+  write_edges(now.job(), json);
+  write_trace(now.job(), json);
 }
 
 void write_speed(const OpUse& use, JsonWriter& json) {

@@ -176,7 +176,7 @@ Past from_rows(Report verdict, std::span<const Report> workers) {
 
 Numbering numbering_in(Report report) {
   const simdjson::dom::array workers = report["workers"];
-  if (!field_or(report, "elastic", false)) return Numbering::up_to(workers.size());
+  if (!field_or(report, "elastic", false) && !report["focus"].is_object()) return Numbering::up_to(workers.size());
   std::vector<WorkerId> numbers;
   for (const Report worker : workers) numbers.push_back(static_cast<WorkerId>(worker["worker"].get_uint64().value()));
   Numbering numbering(numbers);
@@ -248,17 +248,37 @@ Past past_in(Report report, const WindowSpec& spec) {
   return past;
 }
 
-Relaunch relaunch_after(Report report, WindowId since, const Numbering& before, const Numbering& after) {
-  const std::vector<Report> workers = elements_of(report, "workers");
+// `members` are of all the report's workers. A launch need not open all of them.
+bool has_finished(Report report, std::span<const Member> members) {
+  const auto is_ended = [](Report worker) { return field_or(worker, "ended", false); };
+  const bool has_all_rows = !report["focus"].is_object();
+  const auto ended = has_all_rows ? std::ranges::count_if(elements_of(report, "workers"), is_ended)
+                                  : std::ranges::count_if(members, &Member::has_ended);
+  const auto unborn =
+      has_all_rows ? std::ranges::count(field_or(report["state"], "lives", ""sv), static_cast<char>(Life::unborn))
+                   : std::ranges::count(members, Life::unborn, &Member::life);
+  return ended > 0 && ended + unborn >= std::ssize(members);
+}
+
+Relaunch relaunch_after(Report report, WindowId since, bool finished, const Numbering& before, const Numbering& after) {
   const auto is_silent = [](Report worker) { return std::string_view(worker["reason"]) == "silent"; };
-  const auto ended = std::ranges::count_if(workers, [](Report worker) { return field_or(worker, "ended", false); });
-  // A launch need not open all of the job's workers.
-  const auto unborn = std::ranges::count(field_or(report["state"], "lives", ""sv), static_cast<char>(Life::unborn));
   return {.since = since,
           .ended_whole = std::ranges::none_of(elements_of(report, "missing"), is_silent),
-          .finished = ended > 0 && ended + unborn >= std::ssize(workers),
+          .finished = finished,
           .rescaled = before != after,
           .grew = after.size() >= before.size()};
+}
+
+// Gives the past a member for each of the report's workers, if it has rows for only some. Returns their numbering.
+Numbering add_roll(Report report, Precedent& precedent) {
+  Numbering rows = numbering_in(report);
+  const std::string_view packed = field_or(report["state"], "roll", ""sv);
+  if (packed.empty()) return rows;
+  const Roll roll(decompress(from_base64(packed)));
+  renumber(rows, roll.numbering(), precedent.past);
+  roll.fill_in(precedent.past.members);
+  precedent.focus = roll.focus();
+  return roll.numbering();
 }
 
 Deployment deployment_in(Report report) {
@@ -281,10 +301,11 @@ Victims victims_in(Report report) {
 // `expected` are the workers that the new report has rows for in any case.
 Precedent read(Report report, const WindowSpec& spec, const Numbering& expected) {
   check_report_version(report["version"]);
-  const Numbering before = numbering_in(report);
+  Precedent precedent{std::string(report["digest"].get_string().value()), past_in(report, spec), expected};
+  const Numbering before = add_roll(report, precedent);
   const bool relaunched =
       report["generation"].get_uint64().value() != spec.generation || (!spec.is_elastic() && before != expected);
-  Precedent precedent{std::string(report["digest"].get_string().value()), past_in(report, spec), expected};
+  const bool finished = relaunched && has_finished(report, precedent.past.members);
   if (const std::string_view packed = field_or(report["state"], "objectives", ""sv); !packed.empty())
     precedent.objectives = unpack<ObjectivesPast>(from_base64(packed));
   Past& past = precedent.past;
@@ -298,7 +319,7 @@ Precedent read(Report report, const WindowSpec& spec, const Numbering& expected)
     return precedent;
   }
   const std::vector<Member> forerunners = past.members;
-  past = after_restart(std::move(past), spec, relaunch_after(report, since, before, expected));
+  past = after_restart(std::move(past), spec, relaunch_after(report, since, finished, before, expected));
   // A life that has not ended may have gone on into this window, until another takes its place.
   for (WorkerId id = 0; since == 1 && id < forerunners.size(); ++id) {
     past.members[id].in_flight = forerunners[id].in_flight;
@@ -333,12 +354,13 @@ Precedent read_precedent(std::string_view report, const WindowSpec& spec, const 
   return precedent;
 }
 
-void write_state(const Past& past, const ObjectivesPast& objectives, JsonWriter& json) {
+void write_state(const Past& past, const ObjectivesPast& objectives, std::string_view roll, JsonWriter& json) {
   std::string lives;
   for (const Member& member : past.members) lives += static_cast<char>(member.life);
   json.open_object("state");
   json.string("lives", lives);
   json.string("past", to_base64(compress(pack(past))));
+  if (!roll.empty()) json.string("roll", to_base64(compress(roll)));
   json.string("objectives", to_base64(pack(objectives)));
   if (std::ranges::any_of(past.members, &Member::written_off)) {
     json.open_array("written_off");

@@ -1,6 +1,7 @@
 // Reads what the previous report hands on, and writes it for the next.
 #pragma once
 
+#include "analysis/focus/roll.hpp"
 #include "analysis/judge/past.hpp"
 #include "analysis/objectives/past.hpp"
 #include "analysis/report/chain.hpp"
@@ -16,6 +17,7 @@ struct Precedent {
   Deployment deployment;  // as of the new window
   Victims victims;
   ObjectivesPast objectives;
+  FocusAges focus;  // or empty, if it had a row for every worker
 };
 
 // What is usual for the job outlives a gap in the windows and a restart. Of an engine whose past has another layout,
@@ -23,6 +25,7 @@ struct Precedent {
 // In an elastic job, `present` are the workers that the window's events show.
 Precedent read_precedent(std::string_view report, const WindowSpec& spec, const Numbering& present = {});
 
-void write_state(const Past& past, const ObjectivesPast& objectives, JsonWriter& json);
+// `roll` is empty unless the past is of a focus.
+void write_state(const Past& past, const ObjectivesPast& objectives, std::string_view roll, JsonWriter& json);
 
 }  // namespace holdup::analysis

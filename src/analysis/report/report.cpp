@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "analysis/focus/focus.hpp"
 #include "analysis/objectives/objectives.hpp"
 #include "analysis/report/path_json.hpp"
 #include "analysis/report/precedent.hpp"
@@ -20,11 +21,10 @@ constexpr std::size_t kUsualReportBytes = 24 * kKiB, kUsualRowBytes = 256;
 
 // No path starts in waits that have not ended. If they are for a silent worker, that time was not spent on input. Nor
 // is it known to have been, if too much is missing to tell.
-void charge_silence(const Finding* finding, Case& now) {
+void charge_silence(std::optional<WorkerId> named, Case& now) {
   const auto silent = std::ranges::find(now.members, Member::Absence::silent, &Member::absence);
-  const bool named = finding != nullptr && finding->culprit.kind == Trouble::silent_worker;
   if (!named && (silent == now.members.end() || std::is_lt(now.missing_against_rest()))) return;
-  const auto worker = static_cast<WorkerId>(named ? finding->culprit.worker : silent - now.members.begin());
+  const WorkerId worker = named.value_or(silent - now.members.begin());
   now.path.charges[{Activity::unknown, worker}].time += std::exchange(now.path.charges[{Activity::input}].time, 0);
 }
 
@@ -46,18 +46,25 @@ void write_heading(const Case& now, JsonWriter& json) {
 }
 
 std::string compose(const Observation& seen, const Precedent& precedent, Verdict (*judge)(const Case&)) {
-  Case now(seen, precedent.past);
+  Case job(seen, precedent.past);
+  std::optional<Focus> focus;
+  if (seen.workers.size() > seen.spec.focus) focus.emplace(job, precedent.focus);
+  Case& now = focus ? focus->now() : job;
   Verdict verdict = judge(now);
   const Json suspects = list_suspects(now, verdict, verdict.next.suspects);
   const Finding* const finding = verdict.findings.empty() ? nullptr : &verdict.findings.front();
-  charge_silence(finding, now);
+  const bool names_silence = finding != nullptr && finding->culprit.kind == Trouble::silent_worker;
+  const std::optional<WorkerId> silent =
+      names_silence ? std::optional<WorkerId>(finding->culprit.worker) : std::nullopt;
+  charge_silence(silent, now);
+  if (focus) charge_silence(silent ? std::optional(focus->rows()[*silent]) : std::nullopt, job);
   const Blocked blocked = find_blocked(now, finding);
   const std::vector<Hop> chain = trace_chain(now, blocked, finding, precedent.victims);
   const Deployment deployment = with_scaling(precedent.deployment, now, verdict);
 
-  JsonWriter json(kUsualReportBytes + kUsualRowBytes * seen.workers.size());
+  JsonWriter json(kUsualReportBytes + kUsualRowBytes * now.members.size());
   json.open_object();
-  write_heading(now, json);
+  write_heading(job, json);
   write_deployment(deployment, json);
   json.tree("health", health_json(verdict));
   const ObjectivesPast objectives = write_objectives(now, verdict, precedent.objectives, json);
@@ -65,9 +72,10 @@ std::string compose(const Observation& seen, const Precedent& precedent, Verdict
   json.tree("suspects", suspects);
   json.tree("explanation", explanation_json(now, verdict));
   write_path(now, blocked, chain, json);
-  if (const Json profile = profile_json(now); !profile.is_null()) json.tree("profile", profile);
+  if (const Json profile = profile_json(job); !profile.is_null()) json.tree("profile", profile);
+  if (focus) write_focus(job, json);
   write_workers(now, json);
-  write_state(verdict.next, objectives, json);
+  write_state(verdict.next, objectives, focus ? focus->roll(verdict.next.members) : "", json);
   json.string("previous", precedent.digest);
   json.string("digest", fmt::format("{:016x}", hash(json.text())));
   json.close_object();
@@ -79,11 +87,16 @@ std::string compose(const Observation& seen, const Precedent& precedent, Verdict
 // A judge's bug would strike on every peer and at every try, and so hold up all of the job's later reports. Other
 // failures, such as a lack of memory, must not decide what a report says.
 std::string write_report(const Observation& observed, std::string_view previous) {
-  const Precedent precedent = read_precedent(previous, observed.spec, observed.numbering);
+  Precedent precedent = read_precedent(previous, observed.spec, observed.numbering);
   std::optional<Observation> amended = with_fetches_as_input(observed, precedent.past.usual_read);
   if (precedent.numbering != observed.numbering)
     amended = widened(std::move(amended).value_or(observed), precedent.numbering);
   const Observation& seen = amended ? *amended : observed;
+  lend_habits(seen, precedent.focus, precedent.past.members);
+  for (const auto& [number, names] : seen.last_names) {
+    const std::optional<WorkerId> id = seen.numbering.index(number);
+    if (id && precedent.past.members[*id].names == segment::Names()) precedent.past.members[*id].names = names;
+  }
   if (seen.spec.unanalysed != Unanalysed::no) return compose(seen, precedent, abstain);
   try {
     return compose(seen, precedent, reach_verdict);

@@ -108,7 +108,7 @@ void write_row(const Case& now, WorkerId id, const Occupation& work, Ratio share
   write_name("host", member.names.host);
   const auto latest = std::ranges::find(facts.slices.rbegin(), facts.slices.rend(), true, &WorkerSummary::born);
   if (latest != facts.slices.rend()) json.number_if_any("clock_offset_us", latest->clock_offset / kMicrosecond);
-  json.flag("ended", member.life == Life::ended && member.written_off == 0 && member.ran_unrecorded < 2);
+  json.flag("ended", member.has_ended());
   json.flag("absent", is_stranger(now.seen, id, member));
   json.close_object();
 }
@@ -149,12 +149,25 @@ std::uint64_t counted_events(const Observation& seen, WorkerId id) {
   return seen.workers[id].total(&WorkerSummary::events) + refused_events_of(seen.spec, seen.number(id)).value_or(0);
 }
 
+void write_focus(const Case& job, JsonWriter& json) {
+  const auto is_out = [&](WorkerId id) {
+    return job.members[id].has_ended() || is_stranger(job.seen, id, job.members[id]);
+  };
+  json.open_object("focus");
+  json.number("of", job.members.size());
+  json.number_if_any("ended", std::ranges::count_if(job.seen.ids(), is_out));
+  json.number_if_any("written_off", std::ranges::count_if(job.members, &Member::written_off));
+  json.close_object();
+}
+
 void write_workers(const Case& now, JsonWriter& json) {
-  const std::vector<Ratio> shares = now.path.worker_shares(now.members.size());
+  const Case& job = now.job();
+  const std::vector<Ratio> shares = job.path.worker_shares(job.members.size());
+  const std::vector<WorkerId> in_job = now.seen.numbering.indexes_in(job.seen.numbering);
   const std::vector<Occupation> occupations = occupations_in(now.seen);
   const std::size_t room = room_for_a_name(now, occupations);
   json.open_array("workers");
-  for (const WorkerId id : now.seen.ids()) write_row(now, id, occupations[id], shares[id], room, json);
+  for (const WorkerId id : now.seen.ids()) write_row(now, id, occupations[id], shares[in_job[id]], room, json);
   json.close_array();
   std::uint64_t refused = 0;
   for (const auto& [number, events] : now.seen.spec.refused_events) refused += events;

@@ -12,6 +12,9 @@ void write_gaps(const Case& now, JsonWriter& json);
 // Events that were acknowledged count, though they were another launch's.
 std::uint64_t counted_events(const Observation& seen, WorkerId id);
 
+// What the rows would say of the whole job, in a report that has only those of a focus.
+void write_focus(const Case& job, JsonWriter& json);
+
 // `workers` and `refused_events`.
 void write_workers(const Case& now, JsonWriter& json);
 

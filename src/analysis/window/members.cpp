@@ -107,16 +107,6 @@ const segment::Names& names_of(const WorkerFacts& worker, const Member& member, 
   return before != none && (was_alive || worker.names == none) ? before : worker.names;
 }
 
-void number_places(std::vector<Member>& members) {
-  std::map<std::string_view, int> hosts;
-  std::map<std::pair<std::string_view, std::string_view>, int> processes;
-  for (Member& member : members) {
-    const auto& [worker, process, host] = member.names;
-    if (!host.empty()) member.host = hosts.try_emplace(host, hosts.size()).first->second;
-    if (!process.empty()) member.process = processes.try_emplace({process, host}, processes.size()).first->second;
-  }
-}
-
 void rank_crews(const Observation& seen, std::vector<Member>& members) {
   constexpr int kTiny = 2;
   std::vector<WorkerId> crews;
@@ -142,6 +132,23 @@ void rank_crews(const Observation& seen, std::vector<Member>& members) {
 }
 
 }  // namespace
+
+void number_places(std::vector<Member>& members) {
+  std::map<std::string_view, int> hosts;
+  std::map<std::pair<std::string_view, std::string_view>, int> processes;
+  for (Member& member : members) {
+    const auto& [worker, process, host] = member.names;
+    if (!host.empty()) member.host = hosts.try_emplace(host, hosts.size()).first->second;
+    if (!process.empty()) member.process = processes.try_emplace({process, host}, processes.size()).first->second;
+  }
+}
+
+void rename_crews(std::vector<Member>& members) {
+  std::map<WorkerId, WorkerId> firsts;
+  for (WorkerId id = 0; id < members.size(); ++id) {
+    if (WorkerId& crew = members[id].crew; crew != kNoPeer) crew = firsts.try_emplace(crew, id).first->second;
+  }
+}
 
 bool is_stranger(const Observation& seen, WorkerId id, const Member& member) {
   return seen.spec.is_elastic() && member.life == Life::unborn && member.is_whole() &&

@@ -44,10 +44,17 @@ struct Member : Habits {
     heard_in_silence = left_over = false;
   }
   bool is_alive() const { return life == Life::alive || life == Life::marking; }
+  // By its own word, and nothing shows that it still runs.
+  bool has_ended() const { return life == Life::ended && written_off == 0 && ran_unrecorded < 2; }
   bool may_be_heard_from() const { return (in_flight > 0 || ran_unrecorded > 0) && unseen_for < kMissedWindows; }
   bool is_live() const { return is_alive() && !bystander; }
   bool is_whole() const { return absence == Absence::none; }
 };
+
+// Sets each one's `process` and `host`.
+void number_places(std::vector<Member>& members);
+// A crew goes by its first worker, who may no longer be among them.
+void rename_crews(std::vector<Member>& members);
 
 // It is not known to be in its elastic job, and has a row only because other workers' events name it.
 bool is_stranger(const Observation& seen, WorkerId id, const Member& member);

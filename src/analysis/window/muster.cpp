@@ -7,8 +7,11 @@ namespace {
 
 void renumber_facts(const Renumbering& moves, WorkerFacts& worker) {
   for (WorkerSummary& slice : worker.slices) {
-    if (slice.activity == segment::Activity::wait_on) moves.apply(slice.peer);
-    for (WorkerId* id : {&slice.expected.from, &slice.partner, &slice.awaited}) moves.apply(*id);
+    const auto move = [&](WorkerId& id) {
+      if (id != kNoPeer && !moves.apply(id)) id = kStranger;
+    };
+    if (slice.activity == segment::Activity::wait_on) move(slice.peer);
+    for (WorkerId* id : {&slice.expected.from, &slice.partner, &slice.awaited}) move(*id);
   }
   for (OpUse& use : worker.uses) moves.apply(use.worker);
   for (TaskUse& task : worker.tasks) moves.apply(task.worker);
@@ -54,19 +57,46 @@ Numbering muster(const WindowSpec& spec, std::span<const Survey> surveys) {
   return present.with(strangers);
 }
 
-Observation widened(Observation seen, const Numbering& wider) {
-  const Renumbering moves(seen.numbering, wider);
-  WorkerFacts absent;
-  absent.slices.fill({.activity = segment::Activity::lost});
+void renumber_contents(const Renumbering& moves, Observation& seen) {
   for (WorkerFacts& worker : seen.workers) renumber_facts(moves, worker);
-  moves.move_rows(seen.workers, absent);
   moves.apply_to_keys(seen.links);
   for (auto& [ends, link] : seen.links) std::tie(link.from, link.to) = ends;
   Renumbering::keep_if(seen.in_use, [&](LinkId& link) { return moves.apply(link.from) && moves.apply(link.to); });
-  for (PathFacts& path : seen.lanes) renumber_path(moves, path);
+  Renumbering::keep_if(seen.sendings, [&](Sending& sending) { return moves.apply(sending.worker); });
+  for (auto& [key, use] : std::exchange(seen.planned, {})) {
+    if (moves.apply(use.worker)) seen.planned[{use.name, use.worker}] = use;
+  }
   renumber(moves, seen.arrears);
+}
+
+Observation widened(Observation seen, const Numbering& wider) {
+  const Renumbering moves(seen.numbering, wider);
+  renumber_contents(moves, seen);
+  WorkerFacts absent;
+  absent.slices.fill({.activity = segment::Activity::lost});
+  moves.move_rows(seen.workers, absent);
+  for (PathFacts& path : seen.lanes) renumber_path(moves, path);
   seen.numbering = wider;
   return seen;
+}
+
+bool lacks_last_names(const Observation& seen) {
+  const WindowSpec& spec = seen.spec;
+  const auto is_gone = [](const WorkerFacts& worker) { return !worker.ever(&WorkerSummary::present); };
+  return seen.workers.size() + (spec.is_elastic() ? spec.silent.size() : 0) > spec.focus &&
+         spec.earliest_slice() < first_slice(spec.window) &&
+         (spec.stated ? !spec.silent.empty() : spec.is_elastic() || std::ranges::any_of(seen.workers, is_gone));
+}
+
+void add_last_names(const Survey& slice_before, Observation& seen) {
+  const Numbering numbering = numbering_of(slice_before, seen.spec);
+  if (slice_before.names.size() != 3 * numbering.size()) throw Error("a survey has another number of names than rows");
+  for (WorkerId row = 0; row < numbering.size(); ++row) {
+    const std::optional<WorkerId> id = seen.numbering.index(numbering.number(row));
+    if (id && seen.workers[*id].opening_names != segment::Names()) continue;
+    const std::span names = std::span(slice_before.names).subspan(3 * std::size_t{row}, 3);
+    seen.last_names[numbering.number(row)] = {names[0], names[1], names[2]};
+  }
 }
 
 }  // namespace holdup::analysis

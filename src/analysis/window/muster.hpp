@@ -5,7 +5,7 @@
 // The judge needs rows for more: those that are silent, or that the previous report knew.
 #pragma once
 
-#include "analysis/window/observation.hpp"
+#include "analysis/window/renumbering.hpp"
 
 namespace holdup::analysis {
 
@@ -14,5 +14,12 @@ Numbering muster(const WindowSpec& spec, std::span<const Survey> surveys);
 
 // `wider` has all of its workers. The others have no segments.
 Observation widened(Observation seen, const Numbering& wider);
+// Of all but the paths, the numbering and the order of the rows.
+void renumber_contents(const Renumbering& moves, Observation& seen);
+
+// The previous report of a large job has names only for its focus. So those of a worker that has just fallen silent
+// come from the survey of the slice before the window.
+bool lacks_last_names(const Observation& seen);
+void add_last_names(const Survey& slice_before, Observation& seen);
 
 }  // namespace holdup::analysis

@@ -258,7 +258,7 @@ void add_slices(const Case& now, JobPast& past) {
 Pace measure_throughput(const Case& now, Past& next, Symptom& symptom) {
   JobPast& past = next.job;
   const JobTotals& totals = now.totals;
-  add_slices(now, past);
+  add_slices(now.job(), past);
   Effort effort{horizon_of(now, past)};
   effort.is_uneven = past.cycle > 0 && 2 * past.cycle > steps_of_a_rate(now);
   const Nanos interval =

@@ -49,7 +49,7 @@ std::string subject_of(const Case& now, const Finding& finding) {
 std::string tell_of_measure(const Case& now, const Verdict& verdict, const Finding& finding) {
   using Figure = std::string (*)(std::int64_t);
   constexpr Figure kCost = [](std::int64_t value) {
-    return value < 1'000'000 ? fmt::format("{} ns", value / 1000) : duration(value / 1000);
+    return value < 10'000'000 ? fmt::format("{} ns", value / 1000) : duration(value / 1000);
   };
   constexpr Figure kTime = [](std::int64_t value) { return duration(value * kMicrosecond); };
   constexpr Figure kCount = [](std::int64_t value) { return std::to_string((value + 500) / 1000); };
