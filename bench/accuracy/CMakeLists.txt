@@ -87,6 +87,7 @@ if(NOT HOLDUP_SANITIZE)
   flawless_seed(785_a_deadlock_is_no_rest 97400129 --mixed --tell 50 --elastic)
   flawless_seed(337_a_slow_stage_while_shedding 130400055 --shed 7 --tell 50)
   flawless_seed(337_long_steps_that_slow_while_shedding 130400097 --shed 7 --tell 50)
+  flawless_seed(a_hot_key_in_a_shedding_crowd 113 --large-crowd --shed 7 --tell 100)
   flawless_seed(pauses_between_triggers 36200339 --tasks)
   add_test(NAME accuracy_a_job_that_ends_at_full_speed_has_not_stopped
            COMMAND accuracy --random 1 --first-seed 50000616 --mixed --tell 50)

@@ -126,6 +126,7 @@ void add_grammars(CLI::App& app, grammar::Grammar& chosen, CLI::Option* jobs) {
       {wider, "--wider", "Give each random job one element of the wider grammar"},
       {everyday, "--everyday", "Give each random job one element of the everyday grammar"},
       {crowd, "--crowd", "Run each random job on 12 or more noisy hosts"},
+      {large_crowd, "--large-crowd", "Run a stream on hundreds of machines that lose time in bursts"},
       {tasks, "--tasks", "Draw jobs of tasks, whose partitions move among the workers"},
       {rescale, "--rescale", "Draw jobs that gain or lose workers"},
       {lasting, "--lasting", "Let each fault last for minutes"},

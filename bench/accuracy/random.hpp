@@ -23,11 +23,10 @@ class Random {
   double scale(double low, double high) { return low * std::pow(high / low, unit()); }
   bool chance(double probability) { return unit() < probability; }
   double exponential() { return -std::log1p(-unit()); }
+  // Nearly so, and within three deviations.
+  double normal() { return 2 * (unit() + unit() + unit()) - 3; }
   // A nearly log-normal factor whose mean is 1.
-  double jitter(double sigma) {
-    const double normal = 2 * (unit() + unit() + unit()) - 3;
-    return std::exp(sigma * normal - sigma * sigma / 2);
-  }
+  double jitter(double sigma) { return std::exp(sigma * normal() - sigma * sigma / 2); }
   template <class Range>
   const auto& one_of(const Range& range) {
     return range[below(std::size(range))];

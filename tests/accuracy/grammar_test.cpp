@@ -25,7 +25,7 @@ Plan four_ranks() {
 // Rank 1 is `times` slower from 6.5 s to 16.5 s.
 Exam straggler_exam(double times, std::vector<Fault> quirks = {}) {
   constexpr WindowId kWindows = 24;
-  Exam exam{.plan = four_ranks(), .kind = trouble_kinds().data(), .length = window_start(kWindows + 1)};
+  Exam exam{.plan = four_ranks(), .kind = trouble_kinds(Element::none).data(), .length = window_start(kWindows + 1)};
   exam.plan.job.quirks = std::move(quirks);
   exam.onset = milliseconds(6500);
   exam.until = milliseconds(16500);

@@ -150,5 +150,44 @@ TEST(Shed, StepsOfSeveralRunsAreNotCountedInWhatIsKept) {
     EXPECT_GT(report["health"].value("throughput", 1.0), 0.8);
 }
 
+// Of 48 scorers, two others are five times as slow in each second, and so have no time to spare. From 14 s on, scorer 7
+// is `dearer` times as slow, and takes the batches of `taken` others.
+std::vector<Json> among_bursts(int dearer, WorkerId taken) {
+  constexpr WorkerId kScorers = 48;
+  const auto is_faulty = [](Nanos now) { return now >= ms(14'000); };
+  const jobs::Stream job{
+      .scorers = kScorers,
+      .cost =
+          [&](WorkerId id, Nanos now) {
+            const bool bursts = id > 8 && id % 20 == now / kSecond * 7 % 20;
+            return ms(12) * (id == 7 && is_faulty(now) ? dearer : bursts ? 5 : 1);
+          },
+      .every = ms(1),
+      .key = [&](WorkerId batch, Nanos now) { return is_faulty(now) && batch % kScorers < taken ? 6 : batch; }};
+  return reports(shed_from(4, 7, job.write(24).cut(24)));
+}
+
+TEST(Shed, AFaultThatLastsOutranksTheBurstsOfOtherWorkers) {
+  for (const auto& [dearer, taken, kind] : {std::tuple(6, 0, "slow_worker"), {1, 5, "skew"}}) {
+    const std::vector<Json> all = among_bursts(dearer, taken);
+    EXPECT_THAT(jobs::answers(all, 9, 14), ElementsAre("unknown unknown"));
+    for (const Json& report : std::span(all).subspan(16)) EXPECT_EQ(report["suspects"].at(0)["worker"], 7) << kind;
+    EXPECT_THAT(jobs::answers(all, 20), testing::Each(testing::EndsWith(kind + std::string(" 7"))));
+  }
+}
+
+// The sink tells of its results every 270 ms, so what is kept has one such output or two.
+TEST(Shed, ResultsThatComeAFewTimesASecondHaveNoRateButTheirLatencyCounts) {
+  for (const int slices : {7, 9}) {
+    Script job = jobs::Stream{.outputs = false}.write(24);
+    for (Nanos time = ms(270); time < ms(24'000); time += ms(270))
+      job.output(jobs::Stream().sink(), time, 1350, time < ms(16'000) ? ms(300) : ms(3000));
+    const std::vector<Json> all = reports(shed_from(8, slices, job.cut(24)));
+    for (const Json& report : std::span(all).subspan(8))
+      EXPECT_NEAR(report["health"].value("throughput", 1.0), 1, 0.1) << slices;
+    EXPECT_GT(all.back()["health"].value("latency", 0.0), 5) << slices;
+  }
+}
+
 }  // namespace
 }  // namespace holdup::analysis

@@ -18,6 +18,7 @@ enum class Grammar : std::uint8_t {
   rescale,
   lasting,
   lookalikes,
+  large_crowd,
   interludes,
   changes,
   mixed

@@ -27,8 +27,7 @@ using Suits = std::function<bool(const TroubleKind&, const Trouble&)>;
 
 Chosen choose_trouble(const Plan& plan, const History& healthy, Random& random, const Suits& suits) {
   std::vector<const TroubleKind*> kinds;
-  for (const TroubleKind& kind : plan.element == Element::lookalike ? lookalike_trouble_kinds() : trouble_kinds())
-    kinds.insert(kinds.end(), kind.weight, &kind);
+  for (const TroubleKind& kind : trouble_kinds(plan.element)) kinds.insert(kinds.end(), kind.weight, &kind);
   if (plan.element == Element::tasks || plan.element == Element::rescale) {
     for (const TroubleKind& kind : trouble_kinds_of_pools()) kinds.insert(kinds.end(), kind.weight, &kind);
   }
@@ -235,7 +234,7 @@ double lead_of(Element element) {
   if (element == Element::past_outage || element == Element::long_checkpoints || element == Element::batches) return 35;
   if (element == Element::two_chores) return 45;
   if (element == Element::larger_batches || element == Element::queries) return 28;
-  if (element == Element::rescale || element == Element::shed_spell) return 5;
+  if (element == Element::rescale || element == Element::shed_spell || element == Element::large_crowd) return 5;
   return element == Element::ten_minutes ? 200 : std::ranges::count(kSlow, element) > 0 ? 20 : 0;
 }
 

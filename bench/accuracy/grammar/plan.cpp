@@ -25,6 +25,7 @@ void place(Plan& plan, Random& random) {
     layout.host.push_back(layout.process.back() / per_host);
   }
   if (uneven) layout = uneven_hosts(count);
+  if (plan.element == Element::large_crowd) layout = {numbers(0, count), numbers(0, count)};
   plan.words.push_back(fmt::format("{} workers {} {} processes on {} hosts", count,
                                    dealt && !uneven ? "dealt out to" : "packed into",
                                    std::ranges::max(layout.process) + 1, std::ranges::max(layout.host) + 1));
@@ -82,6 +83,29 @@ void add_noisy_hosts(Plan& plan, Nanos length, Random& random) {
     }
   }
   plan.words.emplace_back("every host has slow spells");
+}
+
+// Hundreds of small rented machines. Most lose next to nothing to their hosts, a tenth lose a third of their time, and
+// one or two in a hundred lose two thirds. Each one's loss swings from second to second, and changes within minutes.
+void add_stolen_time(Plan& plan, Nanos length, Random& random) {
+  constexpr double kMedianLoss = 0.07, kLeastLoss = 0.1, kMostLoss = 2;  // times the time that it gets
+  for (const WorkerSet& host : hosts_of(plan.job.layout)) {
+    for (Nanos from = 0; from < length;) {
+      const Nanos changes = std::min(length, from + milliseconds(40'000 * random.exponential()));
+      const double loss = std::min(kMedianLoss * std::exp(1.45 * random.normal()), kMostLoss);
+      while (loss >= kLeastLoss && from < changes) {
+        const Nanos until = std::min(changes, from + milliseconds(random.scale(300, 2000)));
+        plan.job.quirks.push_back({.effect = Effect::slow,
+                                   .workers = host,
+                                   .size = 1 + loss * random.jitter(0.6),
+                                   .from = std::exchange(from, until),
+                                   .until = until,
+                                   .why = random.chance(0.2) ? Why::rival : Why::steal});
+      }
+      from = changes;
+    }
+  }
+  plan.words.emplace_back("machines lose time to their hosts, in bursts");
 }
 
 void add_core_waits(Plan& plan, Random& random) {
@@ -198,6 +222,8 @@ void draw_structure(Plan& plan, Random& random) {
     case Element::batches:
     case Element::thin_partition:
       return draw_flow(plan, random);
+    case Element::large_crowd:
+      return draw_grid(plan, random);
     case Element::hedging:
       return draw_requests(plan, random);
     case Element::tasks:
@@ -258,6 +284,7 @@ Plan draw_plan(Random& random, Element element) {
 
 void make_untidy(Plan& plan, Nanos length, Random& random) {
   if (plan.element == Element::crowd) add_noisy_hosts(plan, length, random);
+  if (plan.element == Element::large_crowd) add_stolen_time(plan, length, random);
   if (plan.element == Element::lookalike && random.chance(0.5)) add_small_batches(plan, random);
   if (plan.element == Element::rescale) add_rescale(plan, random);
   if (random.chance(0.5)) add_unequal_machines(plan, random);

@@ -51,6 +51,7 @@ enum class Element : std::uint8_t {
   rescale,
   lasting,
   lookalike,
+  large_crowd,
   long_checkpoints,  // from here on, they are of the grammar of interludes
   batches,
   blind_spell,
@@ -59,7 +60,7 @@ enum class Element : std::uint8_t {
   queries,
   shed_spell
 };
-inline constexpr std::array<std::string_view, 36> kElementNames = {"",
+inline constexpr std::array<std::string_view, 37> kElementNames = {"",
                                                                    "pipeline",
                                                                    "stealing",
                                                                    "feedback",
@@ -88,6 +89,7 @@ inline constexpr std::array<std::string_view, 36> kElementNames = {"",
                                                                    "rescale",
                                                                    "lasting",
                                                                    "lookalike",
+                                                                   "large-crowd",
                                                                    "long-checkpoints",
                                                                    "batches",
                                                                    "blind-spell",
@@ -131,6 +133,7 @@ void draw_pipeline(Plan& plan, Random& random);
 void draw_stealing(Plan& plan, Random& random);
 void draw_feedback(Plan& plan, Random& random);
 void draw_tasks(Plan& plan, Random& random);
+void draw_grid(Plan& plan, Random& random);
 
 // A job without its quirks.
 Plan draw_plan(Random& random, Element element = Element::none);

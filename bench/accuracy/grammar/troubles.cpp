@@ -420,6 +420,26 @@ constexpr TroubleKind kLookalikeTroubles[] = {
     {"very-hot-key", very_hot_key, Course::begins},
 };
 
+template <Maybe (*make)(const Target&), std::int64_t least, std::int64_t most>
+Maybe of_size(const Target& at) {
+  Maybe trouble = make(at);
+  if (trouble) trouble->least = trouble->most = at.random.between(least, most);
+  return trouble;
+}
+
+Maybe stopping_each_second(const Target& at) { return process_stops(at, Why::paused, kSecond); }
+
+// A smaller fault does no more than the worst of hundreds of machines does anyway.
+constexpr TroubleKind kLargeCrowdTroubles[] = {
+    {"slow-thread", of_size<whole_thread, 6, 10>, Course::begins},
+    {"hot-keys", of_size<hot_key, 6, 10>, Course::begins},
+    {"rival", of_size<with_rival, 6, 10>, Course::begins},
+    {"paused", of_size<stopping_each_second, 500 * kMillisecond, 800 * kMillisecond>, Course::begins, 1},
+    {"link-latency", of_size<late_link, 200 * kMillisecond, 500 * kMillisecond>, Course::begins, 1},
+    {"worker-network", of_size<worker_card, 100 * kMillisecond, 250 * kMillisecond>, Course::begins, 1},
+    {"frozen", freezing, Course::for_good, 1},
+};
+
 constexpr TroubleKind kTroublesOfPools[] = {
     {"hot-partition", in_one_partition<Effect::heavy>, Course::begins, 24},
     {"costly-partition", in_one_partition<Effect::costly>, Course::begins, 12},
@@ -467,9 +487,12 @@ constexpr TroubleKind kTroubles[] = {
 
 }  // namespace
 
-std::span<const TroubleKind> trouble_kinds() { return kTroubles; }
+std::span<const TroubleKind> trouble_kinds(Element element) {
+  if (element == Element::lookalike) return kLookalikeTroubles;
+  if (element == Element::large_crowd) return kLargeCrowdTroubles;
+  return kTroubles;
+}
 std::span<const TroubleKind> trouble_kinds_of_pools() { return kTroublesOfPools; }
-std::span<const TroubleKind> lookalike_trouble_kinds() { return kLookalikeTroubles; }
 
 WorkerSet named_by(const Answer& answer, const Layout& layout) {
   const auto field = [&answer](const char* name) { return answer.contains(name) ? answer.at(name) : ""; };

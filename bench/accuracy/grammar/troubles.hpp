@@ -45,11 +45,9 @@ struct TroubleKind {
   unsigned weight = 2;
 };
 
-std::span<const TroubleKind> trouble_kinds();
+std::span<const TroubleKind> trouble_kinds(Element element);
 // More, for the jobs of Element::tasks and Element::rescale.
 std::span<const TroubleKind> trouble_kinds_of_pools();
-// Those of Element::lookalike, in place of all the others.
-std::span<const TroubleKind> lookalike_trouble_kinds();
 
 // The workers that a verdict points at: one, a process's or a host's, a cycle's, or those at the ends of a link.
 WorkerSet named_by(const Answer& answer, const Layout& layout);

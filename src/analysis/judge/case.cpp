@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "analysis/judge/measures/overtime.hpp"
+#include "analysis/judge/measures/throughput.hpp"
 #include "analysis/window/path_choice.hpp"
 #include "analysis/window/undelivered.hpp"
 
@@ -66,8 +68,9 @@ Case::Case(const Observation& observation, const Past& past)
     : seen(observation),
       before(past),
       fillers(find_fillers(seen, past.members, past.fillers)),
-      members(update_habits(seen, fillers, shows_habits(seen, past), past.harmed ? past.usual_step : 0,
-                            update_members(seen, past.members))),
+      members(add_overtime(seen, past,
+                           update_habits(seen, fillers, shows_habits(seen, past), past.harmed ? past.usual_step : 0,
+                                         update_members(seen, past.members)))),
       totals(add_up(seen, members)),
       arrears(carry_arrears(seen, past.arrears)),
       path(choose_path(seen, members)),
@@ -76,7 +79,8 @@ Case::Case(const Observation& observation, const Past& past)
       step(std::max(step_of(members, path_step), least_step(totals))),
       span(windows_in(step)),
       active(smooth(past.active, time_at_work(path, members))),
-      since_end(slices_since_end(seen, past)) {
+      since_end(slices_since_end(seen, past)),
+      usual_burst(usual_burst_of(past, totals)) {
   for (const WorkerFacts& worker : seen.workers) longest_running = std::max(longest_running, seen.running_for(worker));
   for (const Member& member : members) on_one_host &= member.host <= 0;
   const PathFacts& first = seen.lanes[0];
@@ -110,7 +114,9 @@ Case::Case(const Case& of_job, const Observation& observation, const Past& past)
 
 bool Case::shows_speed() const { return seen.spec.shed == 0 || seen.covers(kStepsForSpeed * usual_step_of(*this)); }
 
-bool Case::shows_loads() const { return seen.spec.shed == 0 || seen.covers(kStepsForLoads * usual_step_of(*this)); }
+bool Case::shows_loads() const {
+  return seen.spec.shed == 0 || (shows_rates(*this) && seen.covers(kStepsForLoads * usual_step_of(*this)));
+}
 
 bool Case::is_rare(const std::string& op) const {
   const auto stage = before.stages.find(op);

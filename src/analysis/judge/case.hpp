@@ -36,7 +36,8 @@ struct Case {
   Nanos active = 0;           // the path's time at work in a window, over about a step
   Nanos longest_running = 0;  // of the runs that have not ended
 
-  int since_end = 0;  // slices since a worker last ended
+  int since_end = 0;      // slices since a worker last ended
+  Ratio usual_burst = 0;  // as measures/overtime.hpp explains
 
   bool on_one_host = true;  // so sharing it says nothing
   bool keeps_up = false;    // its paths end at its input, so it does all that it is given

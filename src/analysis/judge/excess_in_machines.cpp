@@ -1,5 +1,6 @@
 #include "analysis/judge/cause.hpp"
 #include "analysis/judge/machines.hpp"
+#include "analysis/judge/measures/overtime.hpp"
 #include "analysis/judge/work_judge.hpp"
 
 namespace holdup::analysis {
@@ -51,8 +52,8 @@ void WorkJudge::add_machine_losses(WorkExcess& excess) const {
     finding.excess = std::max(finding.excess, lost);
     finding.fresh = std::max(finding.fresh, times(share, beyond(factor, bias.usual)));
     finding.since_start = std::max(finding.since_start, times(share, beyond(factor, bias.first)));
-    finding.off_path =
-        std::max(finding.off_path, times(times(of_window(busy), kOffPath) - share, beyond(factor, bias.usual)));
+    const Ratio hidden = times(times(of_window(busy), kOffPath), claim_of(now_, loss.worker));
+    finding.off_path = std::max(finding.off_path, times(hidden - share, beyond(factor, bias.usual)));
     std::tie(finding.cause, finding.cause_part) = std::tie(loss.cause, loss.cause_part);
     finding.by_signs = true;
     finding.own_rival = loss.own_rival;

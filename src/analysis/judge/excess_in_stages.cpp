@@ -1,4 +1,5 @@
 #include "analysis/judge/excess.hpp"
+#include "analysis/judge/measures/throughput.hpp"
 #include "analysis/judge/same_work.hpp"
 
 namespace holdup::analysis {
@@ -159,7 +160,7 @@ std::optional<Finding> StageExcess::against_past(const std::string& op, const Li
   const bool dearer =
       stage.counts_records && stage.lessons > 0 && like.cost.typical >= times(stage.usual_cost, kMarked);
   // What is left of a window after shedding may not show the job's speed, but the costs in it are true.
-  const bool speaks_for_itself = !now_.shows_speed() && stage.lessons >= kLeastPast && now_.is_flat_out() &&
+  const bool speaks_for_itself = !shows_rates(now_) && stage.lessons >= kLeastPast && now_.is_flat_out() &&
                                  like.cost.typical >= times(stage.usual_cost, kOverdue) &&
                                  !has_only_smaller_runs(now_, symptom_, stage, like);
   const bool harmed =

@@ -1,6 +1,7 @@
 #include <ranges>
 
 #include "analysis/judge/cause.hpp"
+#include "analysis/judge/measures/overtime.hpp"
 #include "analysis/judge/work_judge.hpp"
 
 namespace holdup::analysis {
@@ -77,9 +78,11 @@ Ratio WorkJudge::add_instances(const std::string& op, Stage& stage, const Like& 
         instance.longest > times(stage.usual_longest, kOverdue) + kLongPause && instance.cost > 0)
       dearer_[id].pause = std::max(dearer_[id].pause, instance.longest);
     const Ratio before = dearer_[id].finding.excess + more_[id].finding.excess;
-    if (means && !is_short_of_machine(now_, id, instance.busy)) {
+    // Overtime shows by itself whether a slowness lasts, so it needs neither means nor visits.
+    const bool lasts = is_in_overtime(now_, id);
+    if (means && !lasts && !is_short_of_machine(now_, id, instance.busy)) {
       add_by_means(op, stage, *means, id);
-    } else if (work.excused.contains(id)) {
+    } else if (work.excused.contains(id) && !lasts) {
       if (instance.longest > times(like.longest.limit, kOverdue))
         dearer_[id].pause = std::max(dearer_[id].pause, instance.longest);
     } else if (instance.cost > 0 && like.cost.values.size() > 1) {
@@ -138,7 +141,8 @@ Ratio WorkJudge::share_of(WorkerId id, Nanos on_path, Nanos busy) const {
                        member.usual_sent + member.usual_outputs > 0 && times(member.usual_busy, kGross) <= member.busy;
   const bool open = now_.span > 1 || now_.seen.running_for(now_.seen.workers[id]) > kPatience ||
                     ((now_.is_flat_out() || overrun) && member.feeds_outputs && member.busy >= kFlatOut);
-  return std::max(now_.of_job(on_path, id), open ? of_window(busy) : 0);
+  return std::max(now_.of_job(on_path, id),
+                  open || is_in_overtime(now_, id) ? times(of_window(busy), claim_of(now_, id)) : 0);
 }
 
 Ratio WorkJudge::share_of(WorkerId id, const Instance& instance) const {
@@ -173,7 +177,9 @@ bool WorkJudge::add(WorkerId id, const Instance& instance, const Contrast& contr
       std::max({share_of(id, instance), contrast.displaced, times(busy, is_avoided ? kOffPath : percent(1) / 2)});
   const Ratio excess = lost(share, contrast.is_role ? bias.usual : kOne);
   // Only the job's harm speaks against one that no path leads through, and in its first windows that may be chance.
-  const Ratio hidden = now_.before.age < kTrustAfter && now_.before.lessons < kTrustAfter ? 0 : contrast.hidden;
+  const Ratio hidden = now_.before.age < kTrustAfter && now_.before.lessons < kTrustAfter
+                           ? 0
+                           : times(contrast.hidden, claim_of(now_, id));
   const Ratio off_path = lost(std::max<Ratio>(0, times(busy, hidden) - share), bias.usual);
   sum.finding.witness = {id, kNobody};
   sum.finding.excess += excess;

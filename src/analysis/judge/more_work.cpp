@@ -30,10 +30,9 @@ Ratio WorkJudge::part_arriving(WorkerId id) const {
   return ratio(worker.total(&WorkerSummary::addressed), taken);
 }
 
-// A worker that fell behind later does more than its like. Under back-pressure no event shows its backlog, so
-// that is reckoned from what it missed. Returns its load, less what repays that.
-std::int64_t WorkJudge::settle_debt(const Stage& stage, const Like& like, WorkerId id, Instance& instance) const {
-  const Ratio load = ratio(instance.load, like.load.typical), usual = std::min(kOne, instance.fuller.usual);
+// The loads of one window may show that it has a backlog.
+void WorkJudge::infer_debt(const Stage& stage, const Like& like, WorkerId id, Instance& instance) const {
+  const Ratio load = ratio(instance.load, like.load.typical);
   // A hot key leaves a queue too, which shows where the worker takes far more messages than it is sent.
   // While its like still lack their input, though, it only holds the senders back.
   if (const Ratio arriving = part_arriving(id); times(arriving, kMarked) <= kOne && now_.before.harmed &&
@@ -45,6 +44,13 @@ std::int64_t WorkJudge::settle_debt(const Stage& stage, const Like& like, Worker
   if (now_.before.harmed && now_.span == 1 && stage.lessons >= kLeastPast && instance.load <= like.load.limit &&
       like.load.typical >= times(stage.usual_load(), kGross))
     instance.debt = std::max(instance.debt, ratio(instance.load, stage.usual_load()));
+}
+
+// A worker that fell behind later does more than its like. Under back-pressure no event shows its backlog, so
+// that is reckoned from what it missed. Returns its load, less what repays that.
+std::int64_t WorkJudge::settle_debt(const Stage& stage, const Like& like, WorkerId id, Instance& instance) const {
+  const Ratio load = ratio(instance.load, like.load.typical), usual = std::min(kOne, instance.fuller.usual);
+  if (shows_loads_) infer_debt(stage, like, id, instance);
   const bool slow = instance.cost > like.cost.limit;
   const Ratio repaid = std::clamp<Ratio>(load - usual, 0, std::max<Ratio>(0, instance.debt) * now_.span);
   const bool held_up = now_.before.harmed || symptom_.is_slower() || slow;
@@ -52,7 +58,9 @@ std::int64_t WorkJudge::settle_debt(const Stage& stage, const Like& like, Worker
   // It may hold its like back too, and then their usual load is the measure.
 
   const std::int64_t due = std::max(typical, now_.before.harmed ? stage.usual_load() : 0);
-  const Ratio missed = held_up ? std::max<Ratio>(usual - ratio(instance.load, slow ? due : typical), 0) : 0;
+  // In what is left of a window after shedding, a worker that is not slow may have less to do by chance.
+  const Ratio missed =
+      (shows_loads_ ? held_up : slow) ? std::max<Ratio>(usual - ratio(instance.load, slow ? due : typical), 0) : 0;
   // Too large a debt is soon forgotten, while too small a one makes a hot key of the backlog's end.
   instance.debt += (times(missed, kGross) - scale(repaid, like.load.typical, due)) / now_.span;
   // A backlog is worked off at once. One that does no more than its like while the job is well has none.

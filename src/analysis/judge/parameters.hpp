@@ -77,6 +77,10 @@ inline constexpr Ratio kFewPaths = percent(400);
 inline constexpr int kLearning = 8;
 // A worker that is this busy has no time to spare.
 inline constexpr Ratio kFlatOut = percent(90);
+// One that is this busy has not waited for anything.
+inline constexpr Ratio kNoTimeToSpare = percent(97);
+// Less overtime than this, in windows, is only where a step happened to fall.
+inline constexpr Ratio kLeastBurst = percent(25);
 // The part of a worker's busy time that counts as path in a job that is slower. A walk misses workers that never wait.
 inline constexpr Ratio kOffPath = percent(30);
 // A worker that has become this many times slower than its like may get so few tasks that no path leads through it.

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "analysis/judge/cause.hpp"
+#include "analysis/judge/measures/overtime.hpp"
 #include "analysis/judge/visits.hpp"
 
 namespace holdup::analysis {
@@ -189,8 +190,12 @@ void weigh(const Case& now, const Symptom& symptom, const std::vector<const Find
   if (is_newly_large_partition(sum)) track.cost = std::max(track.cost, times(sum.fresh, kLeastCredit));
   track.cost = std::min(track.cost, kOne);
   Ratio odds = ratio(track.cost, sum.culprit.by_design && sum.members > 1 ? kAllowanceByDesign : kAllowance);
-  if (sum.culprit.is_accused() && noise > 0)
+  // A burst may cost as much as a fault does, and only ends sooner.
+  if (has_overtime(now, sum)) {
+    odds = std::min(odds, ratio(now.members[sum.witness.first].overtime, now.usual_burst));
+  } else if (sum.culprit.is_accused() && noise > 0) {
     odds = std::min(odds, ratio(sum.excess + sum.off_path, times(noise, kNoise)));
+  }
   Ratio evidence = std::clamp(log_of(odds), -kOne, kOne);
   // A process that is slow from the start may be warming up, and is given the benefit while it gets faster.
   if (sum.culprit.kind == Trouble::slow_worker && is_standing(sum) && now.before.age < kMemory && !track.accused) {

@@ -4,6 +4,7 @@
 #include "analysis/judge/confirmation.hpp"
 #include "analysis/judge/excess.hpp"
 #include "analysis/judge/limit.hpp"
+#include "analysis/judge/measures/overtime.hpp"
 #include "analysis/judge/newcomers.hpp"
 #include "analysis/judge/same_work.hpp"
 #include "analysis/judge/scale.hpp"
@@ -98,8 +99,9 @@ void set_side_by_side(const Case& now, std::vector<Finding>& suspects) {
 }
 
 // Where work goes to the least loaded, a very slow worker's like get more, through no fault of theirs. But they get no
-// more than its share, and none if it keeps that. Among hundreds of machines, one is very slow in most windows.
-void excuse_displaced_work(const Past& next, WorkExcess& work) {
+// more than its share, and none if it keeps that. Among hundreds of machines, several are very slow in most
+// windows, and what they leave keeps no one worker in overtime.
+void excuse_displaced_work(const Case& now, const Past& next, WorkExcess& work) {
   const auto load_of = [&](const std::string& op, WorkerId id) {
     const Stage& stage = next.stages.at(op);
     const auto instance = stage.instances.find(id);
@@ -112,6 +114,7 @@ void excuse_displaced_work(const Past& next, WorkExcess& work) {
     if (is_lame(worker)) lame[worker.finding->op].push_back(worker.id.first);
   }
   std::erase_if(work.more, [&](const Finding& more) {
+    if (is_in_overtime(now, more.witness.first)) return false;
     const Ratio load = load_of(more.op, more.witness.first);
     const Ratio typical = scale(load, more.evidence.typical, more.evidence.value);
     const auto has_given_up = [&](WorkerId id) {
@@ -184,7 +187,7 @@ std::vector<Finding> find_suspects(const Case& now, const Symptom& symptom, Past
   const std::vector<Witness> links = excess_in_links(now, work.dearer, next);
   if (now.mostly_missing()) return {};
   allow_for_newcomers(now, symptom, work.dearer, next);
-  excuse_displaced_work(next, work);
+  excuse_displaced_work(now, next, work);
   if (std::optional<Finding> narrow = find_narrow_stage(now, next); narrow)
     put_down_to_few_tasks(std::move(*narrow), work);
   credit_rival_stage(now, work.stages);
@@ -205,7 +208,9 @@ std::vector<Finding> find_suspects(const Case& now, const Symptom& symptom, Past
     suspect.guessed |= suspect.culprit.is_link() && suspect.direction_unsure && !was_confirmed(now, suspect);
   }
   excuse_slow_wake_ups(now, symptom, suspects, next);
-  if (!now.shows_loads()) std::erase_if(suspects, [](const Finding& f) { return f.cause == Cause::more_work; });
+  // What is left of a window after shedding may hold one worker's batch and not another's, but overtime is no chance.
+  const auto may_be_chance = [&](const Finding& f) { return f.cause == Cause::more_work && !has_overtime(now, f); };
+  if (!now.shows_loads()) std::erase_if(suspects, may_be_chance);
   find_tcp_trouble(now, symptom, suspects, next);
   put_down_to_network(now, suspects);
   std::erase_if(suspects, [](const Finding& f) { return is_measured_by_tcp(f) && f.excess == 0; });

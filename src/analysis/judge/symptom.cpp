@@ -9,7 +9,10 @@ namespace {
 
 // The job's health comes from these measures alone.
 void measure_speed(const Case& now, Past& next, Symptom& symptom) {
-  const Pace pace = measure_throughput(now, next, symptom);
+  if (!shows_rates(now)) next.job.forget_slices();
+  // What outputs tell of their latency is true in any part of a window. Only its size says how long a batch may take.
+  const Pace pace = shows_rates(now) ? measure_throughput(now, next, symptom)
+                                     : Pace{.outputs_suffice = !now.totals.goes_in_batches()};
   const Delay delay = measure_latency(now, pace, next.job, symptom);
   if (pace.slower + delay.later == 0) return;
   symptom.harm = beyond(std::max({pace.slower, pace.rarer, delay.later}), kOne);
@@ -130,11 +133,15 @@ Symptom measure_symptom(const Case& now, Past& next) {
     return symptom;
   }
   symptom.flow = measure_flow(now, next.flow);
-  now.shows_speed() ? measure_speed(now, next, symptom) : next.job.forget_slices();
+  measure_speed(now, next, symptom);
   const bool drains = symptom.flow.drains && next.flow.basis == FlowPast::Basis::demand && now.span == 1 &&
                       times(symptom.throughput.value_or(kOne), kNotable) >= kOne;
   symptom.recovers = drains || (!symptom.flow.demand && next.flow.queued <= now.before.flow.queued &&
                                 now.before.harmed && symptom.throughput >= kGross && symptom.is_slower());
+  // Where shedding hides the rates, results that come ever sooner show that a backlog is being worked off.
+  const Results results = now.seen.results();
+  symptom.recovers |= !shows_rates(now) && now.before.harmed && symptom.is_slower() && results.timed > 0 &&
+                      results.mean_latency + kFlushWait <= now.before.harm.latency;
   // Only records, or calls to an outside system, show that a job which sends less is still at the same work.
   const auto is_measured = [](const auto& stage) {
     return (stage.second.counts_records || !split_op(stage.first).system.empty()) &&

@@ -12,6 +12,8 @@
 #include "analysis/judge/lag.hpp"
 #include "analysis/judge/learning.hpp"
 #include "analysis/judge/limit.hpp"
+#include "analysis/judge/measures/overtime.hpp"
+#include "analysis/judge/measures/throughput.hpp"
 #include "analysis/judge/phases.hpp"
 #include "analysis/judge/restarts.hpp"
 #include "analysis/judge/root.hpp"
@@ -139,8 +141,11 @@ void count_deliveries(const Case& now, Verdict& verdict) {
   if (!symptom.stopped && symptom.of_records) symptom.throughput = symptom.of_records;
   const bool straggles =
       !verdict.findings.empty() && !verdict.findings.front().certain && verdict.findings.front().culprit.is_accused();
-  if (!straggles || delivered < kAlike || times(symptom.throughput.value_or(delivered), kOverdue) > delivered) return;
-  symptom.throughput = std::min(delivered, kOne);
+  if (!straggles || delivered < kAlike) return;
+  if (shows_rates(now)) {
+    if (times(symptom.throughput.value_or(delivered), kOverdue) > delivered) return;
+    symptom.throughput = std::min(delivered, kOne);
+  }
   symptom.halted.clear();
   symptom.stopped = false;
 }
@@ -173,6 +178,7 @@ Verdict reach_verdict(const Case& now) {
   next.path_step = now.path_step;
   next.since_end = now.since_end;
   next.kept_up = now.keeps_up;
+  note_bursts(now, next);
   follow_phase(now, next);
   measure_speeds(now, next.stages);
   verdict.symptom = measure_symptom(now, next);

@@ -62,6 +62,7 @@ class WorkJudge {
   void follow_shares(const std::string& op, Stage& stage, const Like& like) const;
   bool is_away(const std::string& op, const Like& like, WorkerId id) const;
   Ratio part_arriving(WorkerId id) const;
+  void infer_debt(const Stage& stage, const Like& like, WorkerId id, Instance& instance) const;
   std::int64_t settle_debt(const Stage& stage, const Like& like, WorkerId id, Instance& instance) const;
   Ratio looping(const std::string& op, WorkerId id) const;
   void add_more(const std::string& op, Stage& stage, const Like& like, WorkerId id);
@@ -73,6 +74,7 @@ class WorkJudge {
   const Symptom& symptom_;
   std::vector<Sum> dearer_{now_.members.size()}, more_{now_.members.size()};
   const bool all_whole_ = std::ranges::all_of(now_.members, &Member::is_whole);
+  const bool shows_loads_ = now_.shows_loads();
   std::int64_t live_ = 0;
   Ratio typical_busy_ = 0;
   Ratio shared_slowness_ = 0, typical_looping_ = 0;  // of the stage in hand

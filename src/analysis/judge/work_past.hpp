@@ -138,9 +138,10 @@ struct WorkPast {
   std::map<std::string, Round> rounds;  // of the operators that ran tasks in the last window
   std::string limit;                    // the stage that the last window named for a harm with no other culprit
   std::map<std::string, std::int64_t> turn_costs;  // of a record, when an on-demand job last left each stage behind
+  std::vector<Ratio> bursts;  // the largest that ended in each of the latest windows (measures/overtime.hpp)
 
   MSGPACK_DEFINE(visits, newcomers, in_collectives, usual_in_collectives, replies, recoveries, since_recovery,
-                 slow_wake_ups, machines, rounds, limit, turn_costs)
+                 slow_wake_ups, machines, rounds, limit, turn_costs, bursts)
 };
 
 }  // namespace holdup::analysis

@@ -22,8 +22,9 @@ struct Member : Habits {
   std::int64_t in_flight = 0;  // how many of its messages may still be received
   int unseen_for = 0;          // windows since it had events or was heard from, up to kMissedWindows
   int ran_unrecorded = 0;      // in how many windows, up to two, as the others' events show
+  Ratio overtime = 0;          // in windows, as judge/measures/overtime.hpp explains
   MSGPACK_DEFINE(MSGPACK_BASE(Habits), incarnations, silent_slices, heard_in_silence, crew, left_over, earlier_cost,
-                 in_flight, unseen_for, ran_unrecorded)
+                 in_flight, unseen_for, ran_unrecorded, overtime)
 
   Life life = Life::unborn;  // at the window's end
   int written_off = 0;       // windows for which reports have listed it as silent, if the judge takes it to have left

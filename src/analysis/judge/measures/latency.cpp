@@ -17,20 +17,32 @@ Nanos told_latency(const Case& now) {
   return stands || (now.before.harmed && now.totals.overrun > 0) ? now.before.harm.latency : 0;
 }
 
+// A path may outlast its window only because results take that long, while most sources read their input as it comes.
+bool is_usually_caught_up(const Case& now, Symptom& symptom) {
+  const BacklogTotals& input = now.totals.input;
+  if (input.count == 0) return false;
+  const bool is_caught_up =
+      input.read > 0 && kManyRuns * input.backlog <= input.read && 2 * input.resting > input.count;
+  const std::optional<Shift> past = against_past(now, symptom, "caught up", is_caught_up ? kOne : 0);
+  return past ? past->usual == kOne : is_caught_up;
+}
+
 // Latency is compared only in a job that has kept up, or that tells it for each batch. In any other it says where the
 // queues are.
 std::optional<Shift> latency_against_past(const Case& now, bool may_be_told, Symptom& symptom) {
   const PathFacts& path = now.seen.lanes[0];
   std::optional<Shift> change;
   // Where paths do not end, their length is only the window's.
-  if (now.span == 1 && !now.has_gaps && path.votes > 0 && (path.length > 0 || !now.keeps_up)) {
+  if (now.span == 1 && now.shows_speed() && !now.has_gaps && path.votes > 0 && (path.length > 0 || !now.keeps_up)) {
     const Nanos length = scale(path.length, kMicrosecond, std::max(path.votes - path.carried, path.votes / 2));
     const Shift ended = against_past(now, symptom, "ended", now.keeps_up ? kOne : 0).value_or(Shift());
     change = against_past(now, symptom, "latency", std::max(length, kMillisecond));
     if (ended.usual != kOne) change.reset();
   }
-  const Nanos told = may_be_told && (!never_kept_up(now) || symptom.measures.contains("batch")) ? told_latency(now) : 0;
-  const std::optional<Shift> as_told = told > 0 ? against_past(now, symptom, "told latency", told) : std::nullopt;
+  const Nanos told = may_be_told ? told_latency(now) : 0;
+  const bool counts =
+      told > 0 && (!never_kept_up(now) || symptom.measures.contains("batch") || is_usually_caught_up(now, symptom));
+  const std::optional<Shift> as_told = counts ? against_past(now, symptom, "told latency", told) : std::nullopt;
   symptom.told_latency = as_told.has_value();
   return as_told ? as_told : change;
 }

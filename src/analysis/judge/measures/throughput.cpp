@@ -255,6 +255,12 @@ void add_slices(const Case& now, JobPast& past) {
 
 }  // namespace
 
+// Outputs that come several times a second close epochs, and the job's other work may go in those too.
+bool shows_rates(const Case& now) {
+  const Nanos epoch = now.totals.output_interval();
+  return now.shows_speed() && (epoch >= kWindowLength || now.seen.covers(kManyRuns * epoch));
+}
+
 Pace measure_throughput(const Case& now, Past& next, Symptom& symptom) {
   JobPast& past = next.job;
   const JobTotals& totals = now.totals;
@@ -265,7 +271,9 @@ Pace measure_throughput(const Case& now, Past& next, Symptom& symptom) {
       std::min(totals.output_interval(), past.cycle > 0 && totals.is_regular ? past.cycle : kMaxAmount);
   Pace pace{.outputs_suffice = 2 * interval <= effort.horizon};
   // Workers in lock step give their outputs all at once, so the horizon may miss them, and then they have no rate.
-  if (totals.in_lock_step && interval > effort.horizon) past.outputs.clear();
+  // What is left of a window after shedding may miss rare outputs too.
+  const bool shows_outputs = now.seen.covers(kManyRuns * interval);
+  if ((totals.in_lock_step && interval > effort.horizon) || !shows_outputs) past.outputs.clear();
   effort.at_work =
       std::max(tapered_mean(past.at_work, effort.horizon / kSliceLength), times(kWindowLength, kLeastActive));
   const Ratio engaged =
@@ -280,7 +288,7 @@ Pace measure_throughput(const Case& now, Past& next, Symptom& symptom) {
   // These two are followed in any case, as they stand in while some of a stream's events are lacking.
   const auto messages = measure_rate(now, effort, "messages", past.messages, symptom);
   const auto outputs = measure_rate(now, effort, past.counts_results ? "results" : "outputs", past.outputs, symptom);
-  const bool tells_results = past.counts_results && pace.outputs_suffice;
+  const bool tells_results = past.counts_results && pace.outputs_suffice && shows_outputs;
   symptom.counted = symptom.flow.worked || tells_results;
   symptom.keeps_up = now.keeps_up;
   if (outputs) symptom.of_outputs = outputs->first.factor;

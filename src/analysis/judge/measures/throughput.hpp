@@ -17,6 +17,10 @@ struct Pace {
   bool outputs_suffice = false;  // they come often enough for what they tell to stand for the job
 };
 
+// Whether the window has enough of the job's steps, and of its outputs' cycles, for its amounts to be rates. That is
+// always so unless slices were shed.
+bool shows_rates(const Case& now);
+
 // Sets the symptom's figures of throughput, and brings the latest slices in `next.job` up to date.
 Pace measure_throughput(const Case& now, Past& next, Symptom& symptom);
 

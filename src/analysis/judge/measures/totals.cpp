@@ -79,7 +79,10 @@ void add_time(const Member& member, const WorkerFacts& worker, JobTotals& totals
   totals.busiest = std::max(totals.busiest, member.busy);
   totals.usually_busiest = std::max(totals.usually_busiest, member.usual_busy);
   totals.busier += member.busy > std::max(member.usual_busy + kLeastActive, times(member.usual_busy, kNotable)) ? 1 : 0;
-  totals.overrun += member.busy >= percent(97) && member.usual_busy < kFlatOut ? 1 : 0;
+  totals.overrun += member.busy >= kNoTimeToSpare && member.usual_busy < kFlatOut ? 1 : 0;
+  ++totals.workers;
+  totals.usually_flat_out += member.usual_busy >= kFlatOut ? 1 : 0;
+  totals.most_overtime = std::max(totals.most_overtime, member.overtime);
 }
 
 }  // namespace

@@ -53,7 +53,9 @@ struct JobTotals {
   Ratio busiest = 0, usually_busiest = 0;  // of any one worker
   int busier = 0;                          // workers that are notably busier than usual
   int overrun = 0;                         // workers that have no time to spare, and usually have
-  int sources = 0;                         // workers that wait for outside input or a timer
+  int workers = 0, usually_flat_out = 0;
+  Ratio most_overtime = 0;
+  int sources = 0;  // workers that wait for outside input or a timer
   Nanos sources_idle = 0;
   Nanos throttled = 0;   // of their time at work
   Nanos unanswered = 0;  // the longest wait for the first answer to any asynchronous request

@@ -1,6 +1,7 @@
 // Processes that are stopped, throttled, collected or kept waiting for a core more than the others are.
 #include <fmt/format.h>
 
+#include "analysis/judge/measures/overtime.hpp"
 #include "analysis/report/phrases.hpp"
 #include "analysis/report/suspects/change.hpp"
 
@@ -22,7 +23,8 @@ struct ProcessSigns {
   const ProcessRows* rows = nullptr;
   std::array<Ratio, kHalts.size()> halted{};  // of the window
   Nanos cpu = 0, queued = 0;
-  Ratio weight = 0;  // how much of the job's time depends on it
+  Ratio busiest = 0;  // of its threads
+  Ratio weight = 0;   // how much of the job's time depends on it
 
   Ratio crowding() const { return ratio(queued, queued + cpu); }
   bool wants_a_core() const { return of_window(queued + cpu) >= kLeastActive; }
@@ -45,7 +47,8 @@ ProcessSigns signs_in(const Case& now, const std::vector<Ratio>& shares, const P
       process.queued += std::max<Nanos>(0, *signs.run_queue_ns - signs.throttled_ns.value_or(0) - stolen);
     }
     on_path += shares[id];
-    process.weight = std::max(process.weight, now.members[id].busy);
+    process.busiest = std::max(process.busiest, now.members[id].busy);
+    process.weight = std::max(process.weight, times(now.members[id].busy, claim_of(now, id)));
   }
   process.weight = std::min(kOne, std::max(process.weight, on_path));
   return process;
@@ -59,7 +62,7 @@ void add_halts(const std::vector<ProcessSigns>& all, PlaceChanges& changes) {
     const Ratio typical = low_median(std::move(parts));
     for (const ProcessSigns& process : all) {
       const Ratio own = process.halted[i];
-      if (own - typical < kLeastChange || process.weight == 0) continue;
+      if (own - typical < kLeastChange || process.busiest + process.weight == 0) continue;
       changes.push_back({PlaceChange::Level::machine, process.rows->place, own - typical, [=] {
                            return fmt::format("{} {} {} of the time, against {} for the other processes.",
                                               process.rows->label(), kHalts[i].words, in_percent(own),
