@@ -78,8 +78,9 @@ Ratio WorkJudge::add_instances(const std::string& op, Stage& stage, const Like& 
         instance.longest > times(stage.usual_longest, kOverdue) + kLongPause && instance.cost > 0)
       dearer_[id].pause = std::max(dearer_[id].pause, instance.longest);
     const Ratio before = dearer_[id].finding.excess + more_[id].finding.excess;
-    // Overtime shows by itself whether a slowness lasts, so it needs neither means nor visits.
-    const bool lasts = is_in_overtime(now_, id);
+    // Overtime shows by itself whether a slowness lasts, so it needs neither means nor visits. A task or a long run
+    // gives overtime to whichever worker gets it.
+    const bool lasts = is_in_overtime(now_, id) && instance.longest < kPatience && now_.seen.workers[id].tasks.empty();
     if (means && !lasts && !is_short_of_machine(now_, id, instance.busy)) {
       add_by_means(op, stage, *means, id);
     } else if (work.excused.contains(id) && !lasts) {

@@ -209,7 +209,10 @@ std::vector<Finding> find_suspects(const Case& now, const Symptom& symptom, Past
   }
   excuse_slow_wake_ups(now, symptom, suspects, next);
   // What is left of a window after shedding may hold one worker's batch and not another's, but overtime is no chance.
-  const auto may_be_chance = [&](const Finding& f) { return f.cause == Cause::more_work && !has_overtime(now, f); };
+  const auto may_be_chance = [&](const Finding& f) {
+    const bool has_lasted = f.culprit.worker != kNobody && now.members[f.culprit.worker].overtime >= kOne;
+    return f.cause == Cause::more_work && !has_lasted && !has_overtime(now, f);
+  };
   if (!now.shows_loads()) std::erase_if(suspects, may_be_chance);
   find_tcp_trouble(now, symptom, suspects, next);
   put_down_to_network(now, suspects);

@@ -21,12 +21,14 @@ std::vector<Member> add_overtime(const Observation& seen, const Past& past, std:
   return members;
 }
 
-// In long steps every worker is busy for whole windows. Where many are flat out, a fault gives them no overtime.
+// In long steps every worker is busy for whole windows, and in lock step none has a queue. Where many are flat out, a
+// fault gives them no overtime.
 Ratio usual_burst_of(const Past& past, const JobTotals& totals) {
   const std::vector<Ratio>& bursts = past.work.bursts;
   const bool has_time = kLearning * totals.usually_flat_out < totals.workers && windows_in(past.usual_step) == 1;
   const bool has_bursts = std::ssize(bursts) >= kManyRuns && quantile(bursts, percent(75)) >= kLeastBurst;
-  return totals.workers >= kLeastCrowd && has_time && has_bursts ? quantile(bursts, percent(90)) : 0;
+  return totals.workers >= kLeastCrowd && !totals.in_lock_step && has_time && has_bursts ? quantile(bursts, percent(90))
+                                                                                         : 0;
 }
 
 // A confirmed fault, and the catching up after it, are no bursts.
