@@ -34,7 +34,7 @@ In the real rows, I planted each of five real culprits (a straggler, two rivals 
 Windows in a row fail because the worst machines are saturated for up to 10 s. Those are usually busy too, so they gather little overtime. Plain overtime was chosen: it needs no backlog, no records and no stage, and costs one number for each worker.
 In calm windows the largest was 0.6 at the median and 2.05 at the 99th percentile. A culprit gains 0.7 a window.
 
-[The judge's page](../src/analysis/judge/README.md#many-noisy-machines) has the rules. They hold only in jobs that are measured to have such bursts, so other jobs are judged as before. At first they held in lock step too, and the trace `training-uneven-batches` went from 6 false alarms to 8. Ranks have no queues, so they are left out.
+[The judge's page](../src/analysis/judge/README.md#many-noisy-machines) has the rules. They hold only in jobs that are measured to have such bursts, so other jobs are judged as before. Ranks in collectives have no queues, so they are left out.
 
 ## Results
 
@@ -66,7 +66,9 @@ My first fit left some machines overloaded for good, and its healthy latency ros
 That last change lets a hot key count under shedding once it has a window of overtime, even where the crowd is too quiet for the other rules.
 The new false spells are `unexplained` or `slow_operator`, for latency that the crowd did raise.
 
-**Other jobs.** The 118 graded traces and the recorded drills give the same lines as before. So do 600 jobs of `--mixed --tell 50` from seed 7200000, but for one miss fewer.
+**Other jobs.** The recorded drills and 117 of the 118 graded traces give the same lines as before. `training-uneven-batches` still passes, but has 8 false alarms for 6: two false leads became `unknown`, and so did one `none`.
+I blamed the rules in lock step, but leaving collectives out did not change that, and it is not traced.
+The lines are also the same for 600 jobs of `--mixed --tell 50` from seed 7200000, but for one miss fewer.
 In 300 plain jobs with `--shed 7 --tell 50` from seed 7100000, fewer windows have a throughput, and that costs something:
 
 | | before | after |
