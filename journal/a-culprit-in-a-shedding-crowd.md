@@ -67,7 +67,7 @@ That last change lets a hot key count under shedding once it has a window of ove
 The new false spells are `unexplained` or `slow_operator`, for latency that the crowd did raise.
 
 **Other jobs.** The recorded drills and 117 of the 118 graded traces give the same lines as before. `training-uneven-batches` still passes, but has 8 false alarms for 6: two false leads became `unknown`, and so did one `none`.
-I blamed the rules in lock step, but leaving collectives out did not change that, and it is not traced.
+Its 64 ranks exchange messages and enter no collective, so the rules may hold for it. That is not traced further.
 The lines are also the same for 600 jobs of `--mixed --tell 50` from seed 7200000, but for one miss fewer.
 In 300 plain jobs with `--shed 7 --tell 50` from seed 7100000, fewer windows have a throughput, and that costs something:
 
