@@ -168,8 +168,9 @@ std::string AdmissionControl::obstacle() const {
 
 Admit::Reply AdmissionControl::decide(const Admit& request) {
   const Nanos now = context_.loop.now();
-  const WindowId window = request.now;
-  if (!context_.mirror.fresh() || window == 0) return {.reason = "the cluster is not ready"};
+  const WindowId window = context_.open_window() != 0 ? context_.open_window() : request.now;
+  if (!context_.mirror.fresh() || window == 0 || !cluster::is_window(window))
+    return {.reason = "the cluster is not ready"};
   survey();
   if (const auto grant = grants_.find(request.job); grant != grants_.end()) {
     grant->second.at = now;

@@ -107,7 +107,7 @@ wire::Task<wire::Hello::Reply> Registrar::hello(wire::Hello request) {
     if (std::string reason = obstacle(filing); !reason.empty()) co_return defer(std::move(reason));
     const Admit::Reply decision = co_await admission_.admit(admit);
     if (!decision.admitted) co_return keep_out(decision);
-    filing.earliest = decision.earliest;
+    filing.earliest = std::min(decision.earliest, context_.open_window());
   }
   std::string reason = co_await open(filing);
   if (!reason.empty()) co_return defer(std::move(reason));
