@@ -20,6 +20,26 @@ std::map<wire::SourceId, std::vector<WorkerId>> sources_of(const cluster::Run& r
   return sources;
 }
 
+// A process that its coordinator has let go leaves the roster once a new one begins while it is silent. If it delivered
+// the last sealed window, a draft may take for silence what is only lateness.
+void list_left_unheard(const cluster::SourceTable& sealed, assembler::Attendance& drafted) {
+  const cluster::Run& run = sealed.current();
+  if (run.launch != drafted.table.current().launch) return;
+  std::vector<WorkerId>& silent = drafted.spec.silent;
+  for (const auto& [id, source] : run.sources) {
+    if (source.heard_until != 0 || drafted.table.current().sources.contains(id) || drafted.table.departed.contains(id))
+      continue;
+    const auto releases_it = [&workers = source.workers](const auto& each) {
+      return each.second.vouch.released && each.second.vouch.covers(workers.front());
+    };
+    if (source.workers.empty() || std::ranges::none_of(run.vouches, releases_it)) continue;
+    for (const WorkerId worker : source.workers) {
+      if (const auto place = std::ranges::lower_bound(silent, worker); place == silent.end() || *place != worker)
+        silent.insert(place, worker);
+    }
+  }
+}
+
 }  // namespace
 
 void Drafter::note_statements(const Listings& listings) {
@@ -70,6 +90,8 @@ Draft Drafter::draft(const std::string& name, const cluster::Job& job, WindowId 
       return attendance.begins_generation || !std::ranges::binary_search(attendance.spec.silent, worker);
     });
   }
+
+  list_left_unheard(*job.table, attendance);
 
   Draft result{assembler::make_manifest(name, record.stream, slices, attendance, before), attendance.reported};
   analysis::WindowSpec& spec = result.manifest.spec;

@@ -15,6 +15,9 @@ constexpr std::size_t kLineLength = 3;
 constexpr Nanos kWatchedFor = 30 * kSecond;
 // A look analyses the lead-in, so these cost a seventh of the usual analysis.
 constexpr Nanos kLookEvery = 20 * kSecond;
+// With reports at twice the pace of time, analysing the present as well leaves the backlog clearing.
+constexpr Nanos kTimeBacklogFor = kSecond;
+constexpr WindowId kPaceWithSlack = 2;
 constexpr Nanos kHarmedFor = 30 * kSecond;
 // Every ping carries them. Among more, going first would gain a job little.
 constexpr std::size_t kMostToldOfHarm = 64;
@@ -80,11 +83,21 @@ Keeper::Kept& Keeper::keep(const std::string& job) {
       ->second;
 }
 
+void Keeper::time_backlog(Kept& kept, WindowId head) const {
+  const Nanos elapsed = context_.loop.now() - kept.timed_at;
+  if (kept.timed_head != 0 && elapsed < kTimeBacklogFor) return;
+  const WindowId reported = kept.timed_head == 0 ? 0 : head - kept.timed_head;
+  kept.has_slack = (reported - 1) * kWindowLength >= kPaceWithSlack * elapsed;
+  kept.timed_head = head;
+  kept.timed_at = context_.loop.now();
+}
+
 bool Keeper::is_followed(const Kept& kept) const {
   return !kept.chain.leads() || context_.loop.now() < std::max(kept.watched_until, kept.harmed_until);
 }
 
 bool Keeper::is_due(Kept& kept) {
+  if (kept.chain.leads() && !kept.has_slack && context_.loop.now() >= kept.watched_until) return false;
   return (is_followed(kept) || context_.loop.now() >= kept.next_look_at) && kept.chain.is_due();
 }
 
@@ -119,6 +132,7 @@ void Keeper::advance_due_chains() {
     Kept& kept = keep(name);
     wanted.insert(&kept);
     kept.chain.note_reports();
+    time_backlog(kept, job.head);
     advance_if_due(kept);
   }
   std::erase_if(kept_, [&](const auto& entry) {

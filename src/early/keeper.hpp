@@ -8,7 +8,8 @@
 // Such a job is small, and the first readers can wait for its chain to be built.
 //
 // Early work slows the work on a backlog. So a chain that leads follows the present only while somebody asks about its
-// job, or that looks harmed. Other jobs get a look now and then, which goes after such work.
+// job, or that looks harmed. Other jobs get a look now and then, which goes after such work. Unless
+// somebody asks, neither is done for a backlog that is clearing slowly, as it might then never clear.
 #pragma once
 
 #include <deque>
@@ -31,6 +32,10 @@ class Keeper {
     bool busy = false;  // it is queued or advancing
     Nanos watched_from = 0, watched_until = 0;
     Nanos harmed_until = 0, next_look_at = 0;  // while its chain leads
+    // Whether its backlog was lately clearing so quickly that work which nobody has asked for can be spared.
+    bool has_slack = false;
+    WindowId timed_head = 0;
+    Nanos timed_at = 0;
   };
   struct Queue {
     int most_workers = 0, workers = 0;
@@ -43,6 +48,7 @@ class Keeper {
   wire::Task<> schedule();
   bool is_grouped(StreamId stream) const;
   Kept& keep(const std::string& job);
+  void time_backlog(Kept& kept, WindowId head) const;
   bool is_followed(const Kept& kept) const;
   bool is_due(Kept& kept);
   void advance_if_due(Kept& kept);

@@ -8,7 +8,6 @@
 #include "cluster/statements.hpp"
 #include "segment/envelope.hpp"
 #include "segment/names.hpp"
-#include "wire/backlog.hpp"
 
 namespace holdup::holder {
 namespace {
@@ -42,14 +41,6 @@ void count_lives(Filed& filed, const wire::Statement& statement) {
   if (filed.admitted_lives + more > wire::kMaxStatedLives) throw Error(cluster::too_many_workers());
   filed.admitted_lives += more;
   known += more;
-}
-
-// A hello that another peer files has no `source`, and never waits: its process can send nothing until then.
-bool is_of_backlog(const wire::Put& request, WindowId open) try {
-  return request.source != 0 && !request.blobs.empty() &&
-         window_of(segment::verify_stored(request.blobs.front().view()).slice) < open - wire::kBacklogWindows;
-} catch (const Error&) {
-  return false;  // it is refused at once
 }
 
 std::string notice_for(const cluster::SourceTable& table, wire::SourceId id) {
@@ -178,10 +169,6 @@ bool Admission::lacks_room_for(StreamId id, const wire::Put::Offer& offer) {
 }
 
 wire::Task<wire::Put::Reply> Admission::put(wire::Put request) {
-  if (is_of_backlog(request, context_.open_window())) {
-    const wire::Promise<bool> turn = backlog_line_.await_turn();
-    co_await turn;
-  }
   wire::Put::Reply reply{.no_room = lacks_room_for(request.stream, request.offer)};
   if (reply.no_room) context_.counters.segments_deferred += request.offer.segments;
   Batch segments, statements;

@@ -5,7 +5,6 @@
 // found no room, so they are taken beyond that share.
 #pragma once
 
-#include "holder/backlog_line.hpp"
 #include "holder/committer.hpp"
 #include "holder/open_streams.hpp"
 
@@ -59,7 +58,6 @@ class Admission {
   Committer& committer_;
   OpenStreams& streams_;
   OnWhole on_whole_;
-  BacklogLine backlog_line_{context_.loop};
 };
 
 }  // namespace holdup::holder

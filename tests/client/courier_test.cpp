@@ -236,11 +236,11 @@ TEST_F(BehindABacklog, ThePresentGoesFirstWithAProvisionalWatermark) {
   expect_all_acknowledged();
 }
 
-TEST_F(BehindABacklog, TheBacklogKeepsHalfOfAPoorLink) {
+TEST_F(BehindABacklog, TheBacklogKeepsAllOfAPoorLink) {
   come_back(80);
   run(200);
-  EXPECT_GE(slices_delivered(back - 60, back - 10), slices_delivered(back + 1, back + 20));
-  EXPECT_GT(slices_delivered(back + 1, back + 20), 0);
+  EXPECT_GT(slices_delivered(back - 60, back - 10), 200);
+  EXPECT_EQ(slices_delivered(back - 10, back + 20), 0);
 }
 
 TEST_F(BehindABacklog, AHolderWithNoRoomForThePresentDoesNotHoldTheBacklogUp) {

@@ -22,6 +22,12 @@ constexpr Nanos kRetryAfter = 50 * kMillisecond;
 constexpr Nanos kHopelessAfter = 800 * kMillisecond;  // past slow; then even a slow third holder is worth trying
 constexpr int kWorthACopy = 3;                        // times as quick as a holder that is slow, but is answering
 constexpr Nanos kPutTimeout = 5 * kSecond;
+// A backlog that is delivered at so many times the pace of time can spare the present its share, and then keeps it at
+// the second. A few slices may come at once however poor the link.
+constexpr Nanos kPaceToGoAhead = 3, kPaceToStayAhead = 2;
+constexpr SliceId kBurstSlices = 10;
+// The present queues behind them, on the link and at the holders.
+constexpr int kMostSlicesBesidePresent = 16;
 constexpr std::size_t kMostBytesAhead = 2 * kMiB;  // in flight
 // A holder that has just started also refuses, for a moment.
 constexpr Nanos kLeastInOrder = 100 * kMillisecond, kLongestInOrder = 5 * kSecond;
@@ -147,8 +153,16 @@ void Dispatcher::gather(std::size_t room_bytes) {
 std::optional<WindowId> Dispatcher::follow_present(WindowId open) {
   const bool has_backlog =
       std::max(backlog_.oldest_window().value_or(open), open_from()) < open - wire::kBacklogWindows;
-  if (!has_backlog) in_order_for_ = 0;
-  if (!has_backlog || stream_ == 0 || directory_.span_of(open) == nullptr || loop_.now() < in_order_until_ ||
+  if (!has_backlog) {
+    in_order_for_ = 0;
+    progress_.reset();
+  } else if (!progress_ || progress_->slices == 0) {
+    progress_ = {.since = loop_.now()};
+  }
+  const Nanos pace = present_ ? kPaceToStayAhead : kPaceToGoAhead;
+  const bool is_quick =
+      progress_ && (progress_->slices - kBurstSlices) * kSliceLength >= pace * (loop_.now() - progress_->since);
+  if (!is_quick || directory_.span_of(open) == nullptr || loop_.now() < in_order_until_ ||
       directory_.shed_of(stream_).raised != 0) {
     present_.reset();
     return std::nullopt;
@@ -181,6 +195,7 @@ void Dispatcher::dispatch_range(WindowId from, WindowId before, bool goes_ahead)
     // An outage may have left hours of lots with no span.
     if (window_of(slice) >= before || window_of(slice) > directory_.last_window()) break;
     if (overloaded && slices_in_flight == kMostSlicesInOverload && slice != last_in_flight) break;
+    if (present_ && !goes_ahead && slices_in_flight >= kMostSlicesBesidePresent && slice != last_in_flight) break;
     const wire::Span* span = directory_.span_of(window_of(slice));
     if (slice >= open_from_ && span != nullptr) {
       const Backlog::LotId whole = lot->first;
@@ -255,6 +270,7 @@ Dispatcher::Consignment Dispatcher::consign(Backlog::Lots::iterator lot, int hol
   shipment.past_back_off = passes_back_off(lot->second, directory_.peer(peer));
   shipment.goes_ahead = goes_ahead;
   wire::Put request{.stream = stream_, .workers = workers_, .source = source_, .ready_at = lot->second.ready_at};
+  if (goes_ahead) request.ready_at = 0;  // its time would say nothing of the backlog's
   for (std::size_t i = 0; i < lot->second.parcels.size(); ++i) {
     const Parcel& parcel = lot->second.parcels[i];
     if (!parcel.owed_to(holder)) continue;
@@ -327,6 +343,11 @@ void Dispatcher::on_put(const Shipment& shipment, const std::optional<wire::Put:
   if (lot == backlog_.lots().end() || lot->second.stream != shipment.stream) return;
   if (answered) record(shipment, lot->second, *reply);
   if (lot->second.bytes == 0) {
+    if (progress_ && says(PutStatus::stored)) {
+      SliceId& last = shipment.goes_ahead ? progress_->last_ahead : progress_->last;
+      progress_->slices += shipment.lot.first > last ? 1 : 0;
+      last = std::max(last, shipment.lot.first);
+    }
     backlog_.lots().erase(lot);
     return;
   }

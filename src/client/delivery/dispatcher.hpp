@@ -10,9 +10,10 @@ namespace holdup::client {
 // It keeps a quorum storing a lot or about to, and prefers holders that have been quick. A parcel is acknowledged when
 // a quorum has stored it, and refused when a quorum never will, or when its window is known to be sealed.
 //
-// Lots go oldest first. Behind a backlog those of the present go ahead, but after the lead-in never more bytes of them
-// than of the backlog, which so keeps half of a poor link. Holders let them overtake, so they are left out of what is
-// known of each peer's queue. Only reports free a holder's room, so nothing goes ahead for a while after a refusal.
+// Lots go oldest first. Behind a backlog those of the present go ahead, if the backlog is delivered so quickly that it
+// will still shrink, and after the lead-in never more bytes of them than of the backlog. They are extra, so
+// they are left out of what is known of each peer's queue. Only reports free a holder's room, so nothing goes ahead for
+// a while after a refusal.
 class Dispatcher {
  public:
   struct Hooks {
@@ -54,6 +55,12 @@ class Dispatcher {
     std::int64_t credit_bytes = 0;  // sent of the backlog, less those of the present since its lead-in
   };
 
+  // How quickly the link has delivered since the first slice of a backlog.
+  struct Progress {
+    Nanos since = 0;
+    SliceId slices = 0, last = 0, last_ahead = 0;  // that have been acknowledged in order, with those of the present
+  };
+
   void dispatch_range(WindowId from, WindowId before, bool goes_ahead);
   void dispatch(Backlog::Lots::iterator lot, const wire::Span& span, bool goes_ahead, Consignments& unsent);
   Consignment consign(Backlog::Lots::iterator lot, int holder, const wire::Address& peer, int quorum, bool goes_ahead);
@@ -71,6 +78,7 @@ class Dispatcher {
   StreamId stream_ = 0;
   wire::SourceId source_ = 0;
   SliceId open_from_ = 0;
+  std::optional<Progress> progress_;
   std::optional<Present> present_;
   Nanos in_order_until_ = 0, in_order_for_ = 0;
 };
