@@ -71,7 +71,7 @@ def test_a_relaunch_is_told_while_the_windows_of_the_crash_still_wait(cluster: C
     first.kill()
     time.sleep(3)
     cluster.start("synth", "--job", "j", *SMALL_JOB)
-    answer = early_answer(cluster, lambda answer: answer["generation"] == 2)
+    answer = early_answer(cluster, lambda answer: bool(answer["generation"] == 2))
     assert answer["verdict"]["kind"] != "silent_worker"
     assert why(cluster, "--final")["generation"] == 1
 
