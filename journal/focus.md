@@ -48,3 +48,5 @@ Silent workers, deadlocks, absent members, slow processes and hosts, and elastic
 - A large job's stage that loses workers is not named for that.
 - The page cannot look up a worker outside the focus, and `holdup status` names no host for one that a report waits for.
 - The faults' checker and the simulation's oracle read rows, so they cannot check a job of over 1,024 workers.
+- A worker's overtime, which the judge gained at the same time, is kept only in the focus. The focus takes the six busiest workers and keeps its guests, but has no rule for overtime, and the two were not tested together.
+- In a large job, every window with a silent worker surveys one slice more, though only the first needs it.
