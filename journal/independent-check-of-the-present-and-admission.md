@@ -36,7 +36,13 @@ No acknowledged event was lost, and all 1,880 reports of those jobs replayed.
 Three cells of three peers ran 35 jobs, on a build from just before cells landed. Each job's processes were given the addresses of different cells, and a new job began every 6 s. Eleven faults killed, paused or cut off a whole cell, cut two cells apart, or killed or wiped a peer.
 
 All 1.2M acknowledged events were counted, no report was revised or falsely complete, and all 2,359 replayed. Every job got reports, and three programs with one default name each kept a form of their own. The four steady jobs were late or partial only while their own cell was killed or paused.
-The checker also flagged lists of jobs that gave no last window. Those that I read were of a cell that was cut off, which the manual marks `unavailable`. Restoring a cell, and cells with credentials, were not tried. Neither were small reports and the focus.
+The checker also flagged lists of jobs that gave no last window. Those that I read were of a cell that was cut off, which the manual marks `unavailable`. Restoring a cell, and cells with credentials, were not tried.
+
+## Two last runs
+
+At a9a2a0fa, a second run on three peers had 11 faults, 6.0M acknowledged events and 1,029 reports, and the checker found nothing.
+
+At 30f22337, a synthetic job of 2,304 workers was judged from a focus while one peer was killed, one wiped and one paused. All its 77,209,610 events were reported, no report was partial, and only the true straggler was named. The 18 windows whose events were still kept replayed.
 
 ## What 0.5.0 stored
 
