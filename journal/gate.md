@@ -118,3 +118,9 @@ The tests that are in neither later list were removed by other changes: 37 in `t
 The seeds are the same, in tests of 15, or of 3 under sanitizers. Each test plays its first seed twice, so more seeds are checked for determinism than before.
 
 The soak also has what no gate ran: fresh seeds, every fault scenario with its own limits, fuzzing and the drills. Its threshold for seeds is 99.5%, as 30 of 8,750 failed at the last check of 91d9e291. The 95% for live tests is a choice, and not a measured rate.
+
+## Seeds that change their stories
+
+The gate's 1,400 seeds are fixed, but any new call or timing gives each another story. So they are fresh seeds after most changes to the peers, and fresh seeds fail about twice in a thousand. Two such changes brought five failures: four were faults of the product, two of them breaches of the third promise, and one was the simulated operator's. They were worth finding, but a change to the peers needs time after it for that.
+
+`holdup synth` exits with 1 if it recorded late, and five tests of other things required 0. They now accept both. Real processes also get 70% of the cores in place of 85%. With that, a run from a clean clone on 16 cores had no failure from starvation. It took 32 minutes and 469 of CPU, and one test of the page failed, on what reads as a race between a search and a link.

@@ -62,3 +62,5 @@ Reports were in order, and every shed window said so. They were over 10 s late a
 1. **The judge under shedding.** Most reports came within 5 s and said `unknown`, though the straggler's own row showed it. No speed in the peers would have helped, so this comes first.
 2. **Work should go to the peer that has time,** measured, also when most are slow.
 3. **Fewer bytes and requests for each source.** Two thirds of a peer's busy time is in the kernel, and shedding began there.
+
+The first has since been [worked on](a-culprit-in-a-shedding-crowd.md) with this run's reports, and has not been run on machines again.

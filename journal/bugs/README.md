@@ -163,6 +163,10 @@ Each has a paragraph of its own, so that changes to two of them merge. When you 
 
 **1407.** 812 remained for a program that starts threads after a plain `MPI_Init`. Fixed, with the case `undeclared` of `test_polls_beside_another_threads_work_*`.
 
+**1408.** With two of three peers starved, work stays spread evenly, and reports came up to 26 s late. Open, with no test yet. [The run on 400 machines](../where-the-time-goes.md) found it.
+
+**943.** Its last seed no longer shows a late report, and neither did the 200 after it. Admission gave every seed a new story, and nothing shows that the bug is fixed. So it stays open, with no expected failure, and the seed is an ordinary test.
+
 ## The bugs of 2a8abeb7
 
 These are fixed, each as the file with its number says. Bugs from 700 on were found in the work since 2a8abeb7, and 780, 784, 801, 806, 813, 815 to 819, 821, 824 to 826, 1001, 1011, 1016, five of 1020 to 1029, 1060 to 1065, 1120, 1182, 1191, 1192, 1194, 1240, 1241, 1243, 1244, 1263 and 1264 were caused by it. So were some of 1100 to 1112, whose file says which.

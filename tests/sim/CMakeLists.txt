@@ -54,11 +54,7 @@ else()
   seeds(sim_fleet_elastic 20 --fleet --elastic)
   seeds(sim_fleet_overload 15 --fleet --overload)
   # An expected failure, which passes only if the run says `shown`.
-  function(open_sim_bug name shown)
-    add_test(NAME sim_open_${name} COMMAND simulate ${ARGN})
-    set_tests_properties(sim_open_${name} PROPERTIES PASS_REGULAR_EXPRESSION ${shown})
-  endfunction()
-  open_sim_bug(943_late "ms after its seal" --fleet --overload 951000040 1)
+  add_test(NAME sim_overloaded_fleet_reports_in_time COMMAND simulate --fleet --overload 951000040 1)
   # In these, a simulated link once went on sending a request for a minute after it had timed out.
   add_test(NAME sim_recovery_after_slow_links COMMAND simulate --fleet --overload 951000014 1)
   add_test(NAME sim_links_are_freed_by_timeouts COMMAND simulate --fleet --overload 1799562573050 1)
