@@ -53,7 +53,6 @@ else()
   seeds(sim_fleet_chores 8 --fleet --chores)
   seeds(sim_fleet_elastic 20 --fleet --elastic)
   seeds(sim_fleet_overload 15 --fleet --overload)
-  # An expected failure, which passes only if the run says `shown`.
   add_test(NAME sim_overloaded_fleet_reports_in_time COMMAND simulate --fleet --overload 951000040 1)
   # In these, a simulated link once went on sending a request for a minute after it had timed out.
   add_test(NAME sim_recovery_after_slow_links COMMAND simulate --fleet --overload 951000014 1)

@@ -14,7 +14,7 @@ spec:
       authorization:
         credentials: {name: {{ quote .Values.credentials }}, key: reader.token}
       tlsConfig:
-        serverName: {{ include "holdup.founders" . | splitList ":" | first }}
+        serverName: {{ include "holdup.founders" (list $ 1) | splitList ":" | first }}
         ca:
           secret: {name: {{ quote .Values.credentials }}, key: ca.pem}
       relabelings:
