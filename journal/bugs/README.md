@@ -89,7 +89,7 @@ Each has a paragraph of its own, so that changes to two of them merge. When you 
 
 **1323.** An elastic job that has just grown is "losing 0%" at 74% of its throughput. [Fixed](../demand-and-capacity.md).
 
-**1330.** After an outage the present waits behind the backlog, for up to several minutes. Open.
+**1330.** After an outage the present waits behind the backlog, for up to several minutes. [The present now comes first](../the-present-first.md) where there is capacity to spare, with `EarlyAfterOutage.*` and `simulate --outage`. Open until an answer within 5 s of an outage of 240 s has been shown on real processes.
 
 **1331.** Too many jobs collapse a cluster, and every job suffers. Fixed: jobs are [admitted by measured CPU](../admission.md). `tests/peer/admission_test.cpp` fails without it.
 
