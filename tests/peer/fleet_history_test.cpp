@@ -300,15 +300,27 @@ TEST_F(FleetHistory, AKeeperFilesWhatItHadDeferredWithoutTheLedger) {
 
 TEST_F(CopiesInTurn, ThatStartAfterBeingGivenUpRefuseWhatWasPublishedAgain) {
   for (const char* address : {"a", "b", "c", "d"}) peers.at(address).start();
-  const bool d_has_new = peers.at("d").boot()->reports.range("new").has_value();
+  const auto new_on_d = peers.at("d").boot()->reports.range("new");
   stage.world.run_for(5 * kSecond);
   give_up("e");
   stage.world.run_for(30 * kSecond);
   peers.at("e").start();
+  const auto new_on_e = peers.at("e").boot()->reports.range("new");
   expect_refusal_while_it_keeps_its_reports("e");
   move_reports_away({"e"});
-  for (const JobState& job : peers.at("a").boot()->node.status().jobs)
-    job.job != "new" || d_has_new ? history_of(job) : chain_of(job);
+  for (const JobState& job : peers.at("a").boot()->node.status().jobs) {
+    if (job.job != "new" || !new_on_e) {
+      job.job != "new" || new_on_d ? history_of(job) : chain_of(job);
+      continue;
+    }
+    // The ledger had not gone on with this job, so it follows e's last report. Only the moved files had those that the
+    // keepers had yet to fetch when e refused.
+    const std::vector<store::Published> held = new_on_d ? history_of(job, 1) : chain_of(job, 1);
+    EXPECT_EQ(held.back().window, new_on_e->last);
+    EXPECT_TRUE(!new_on_d || std::ranges::count(held, new_on_d->last, &store::Published::window) == 1);
+    for (const store::Published& report : held)
+      EXPECT_TRUE(pack(report) == pack(oracle.reports("new").at(report.window).published)) << report.window;
+  }
 }
 
 TEST_F(CopiesInTurn, RefuseAnotherHistoryUntilAnOperatorMovesTheirOwn) {
