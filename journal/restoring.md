@@ -60,4 +60,4 @@ After a power cut in the moment of a fourth voter's promotion, the ledger now wa
 
 `CopiesInTurn.ThatStartAfterBeingGivenUp*` failed after a change of timing. The ledger had never heard of the job `new`, so e carried it to its own last report before it refused the ledger for the other jobs. That is right, since those windows would otherwise be published again. The keepers then held that job's first report and its last, and only e's files, which the operator moves away, had those between. The test had allowed no gap.
 
-I first blamed a placement in which both d and e had the job, and a second reader agreed, but noticed that d had never carried it. That test failed too. It now allows one gap in that job alone, and requires e's last report and every report that is held to be the original.
+I first blamed a placement in which both d and e had the job, and a second reader agreed, but noticed that d had never carried it. That test failed too. It now allows one gap in that job alone, and requires all that d had, e's last report, and that every report that is held is the original. Another reader asked for the first of those.

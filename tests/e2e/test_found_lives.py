@@ -69,11 +69,12 @@ def test_a_reopened_worker_whose_process_exits_in_an_outage_is_listed(cluster: C
     if TRIGGER:
         process.do("end 1")
     next_window()
-    window = next_window(0.2)
+    next_window(0.2)
     for peer in cluster.peers:
         peer.kill()
     if TRIGGER:
         process.do("open 1")
+    window = int(time.time())  # on a busy disk, a peer can take seconds to die
     time.sleep(3)
     process.finish()
     for peer in cluster.peers:

@@ -317,7 +317,8 @@ TEST_F(CopiesInTurn, ThatStartAfterBeingGivenUpRefuseWhatWasPublishedAgain) {
     // keepers had yet to fetch when e refused.
     const std::vector<store::Published> held = new_on_d ? history_of(job, 1) : chain_of(job, 1);
     EXPECT_EQ(held.back().window, new_on_e->last);
-    EXPECT_TRUE(!new_on_d || std::ranges::count(held, new_on_d->last, &store::Published::window) == 1);
+    for (WindowId window = new_on_d ? new_on_d->first : 1; new_on_d && window <= new_on_d->last; ++window)
+      EXPECT_EQ(std::ranges::count(held, window, &store::Published::window), 1) << window;
     for (const store::Published& report : held)
       EXPECT_TRUE(pack(report) == pack(oracle.reports("new").at(report.window).published)) << report.window;
   }

@@ -13,7 +13,7 @@ using std::tuple;
 
 // An array may have gained elements at its end.
 bool extends(const msgpack::object& now, const msgpack::object& then) {
-  if (now.type != msgpack::type::ARRAY || then.type != msgpack::type::ARRAY) return now == then;
+  if (now.type != msgpack::type::ARRAY || then.type != msgpack::type::ARRAY) return pack(now) == pack(then);
   const std::span fields(now.via.array.ptr, now.via.array.size), old(then.via.array.ptr, then.via.array.size);
   return fields.size() >= old.size() && std::ranges::equal(fields.first(old.size()), old, extends);
 }
