@@ -125,4 +125,4 @@ The gate's 1,400 seeds are fixed, but any new call or timing gives each another 
 
 `holdup synth` exits with 1 if it recorded late, and five tests of other things required 0. They now accept both. Real processes also get 70% of the cores in place of 85%. With that, a run from a clean clone on 16 cores had no failure from starvation. It took 32 minutes and 469 of CPU, and one test of the page failed, on what reads as a race between a search and a link.
 
-`test_a_reopened_worker_whose_process_exits_in_an_outage_is_listed` failed once in a later run. Its stored reports were right: the worker was listed from the second in which it had opened again. That second came four later than the test had assumed, apparently because the peers were slow to die. The test now reads the clock as the worker opens.
+`test_a_reopened_worker_whose_process_exits_in_an_outage_is_listed` failed once in a later run. Its stored reports were right: the worker was listed from the second in which it had opened again. That second came four later than the test had assumed, apparently because the peers were slow to die. The test now waits for the next window if that happens, as a second reader proposed.

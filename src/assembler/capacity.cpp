@@ -132,7 +132,7 @@ Capacity measured_capacity(const Supply& supply, Demand demand, std::size_t many
 
 // Peers that work off a backlog are busy and late however few their jobs are, which says nothing of the room.
 Capacity capacity_of(const Supply& supply, const Demand& demand, std::size_t many_jobs) {
-  const Capacity measured = measured_capacity(supply, demand, many_jobs);
+  Capacity measured = measured_capacity(supply, demand, many_jobs);
   if (demand.late == 0 || supply.live.empty()) return measured;
   const double cores = std::ranges::min(supply.live | std::views::values, {}, &CpuUse::cores).cores;
   const double surely_fit =

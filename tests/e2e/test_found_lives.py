@@ -69,12 +69,13 @@ def test_a_reopened_worker_whose_process_exits_in_an_outage_is_listed(cluster: C
     if TRIGGER:
         process.do("end 1")
     next_window()
-    next_window(0.2)
+    window = next_window(0.2)
     for peer in cluster.peers:
         peer.kill()
+    if time.time() > window + 0.7:  # a peer was slow to die
+        window = next_window(0.2)
     if TRIGGER:
         process.do("open 1")
-    window = int(time.time())  # on a busy disk, a peer can take seconds to die
     time.sleep(3)
     process.finish()
     for peer in cluster.peers:
