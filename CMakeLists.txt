@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(holdup VERSION 0.6.0 DESCRIPTION "Live critical-path analyzer" LANGUAGES C CXX)
+project(holdup VERSION 0.7.0 DESCRIPTION "Live critical-path analyzer" LANGUAGES C CXX)
 
 option(HOLDUP_SERVER "Build the holdup program as well as the client library" ${PROJECT_IS_TOP_LEVEL})
 option(HOLDUP_TESTS "Build the tests and benchmarks" ${HOLDUP_SERVER})

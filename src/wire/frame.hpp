@@ -22,7 +22,7 @@ namespace holdup::wire {
 
 inline constexpr std::uint16_t kWireVersion = 1;
 // The messages that peers send to each other. Two peers talk only if they have the same.
-inline constexpr std::string_view kProtocol = "5";
+inline constexpr std::string_view kProtocol = "6";
 // The messages of source_protocol.hpp. Every later peer must accept this, so that no upgrade restarts a job.
 inline constexpr std::string_view kJobsProtocol = "jobs-1";
 inline constexpr std::array<char, 4> kFrameMagic{'\xB7', 'H', 'U', 'P'};

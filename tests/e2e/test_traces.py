@@ -210,7 +210,7 @@ def doctored(bundle: bytes, old: bytes, new: bytes) -> bytes:
 
 @pytest.mark.parametrize(
     "old, new, said",
-    [(b'"events":80', b'"events":81', "differs in: events"), (b'"engine":8', b'"engine":9', "Engine 9")],
+    [(b'"events":80', b'"events":81', "differs in: events"), (b'"engine":9', b'"engine":8', "Engine 8")],
 )
 def test_replay_says_what_differs(tmp_path: Path, old: bytes, new: bytes, said: str) -> None:
     bundle = tmp_path / "a.bundle"
