@@ -36,12 +36,31 @@ double parse_number(std::string_view text) {
 }
 
 Nanos parse_duration(std::string_view text) {
-  static const std::map<std::string_view, Nanos> units = {
-      {"us", kMicrosecond}, {"ms", kMillisecond},  {"", kSecond}, {"s", kSecond},
-      {"m", 60 * kSecond},  {"h", 3600 * kSecond}, {"d", kDay}};
+  constexpr Nanos kMinute = 60 * kSecond, kHour = 60 * kMinute;
+  static const std::map<std::string_view, Nanos> units = {{"us", kMicrosecond},
+                                                          {"ms", kMillisecond},
+                                                          {"millisecond", kMillisecond},
+                                                          {"milliseconds", kMillisecond},
+                                                          {"", kSecond},
+                                                          {"s", kSecond},
+                                                          {"sec", kSecond},
+                                                          {"secs", kSecond},
+                                                          {"second", kSecond},
+                                                          {"seconds", kSecond},
+                                                          {"m", kMinute},
+                                                          {"min", kMinute},
+                                                          {"mins", kMinute},
+                                                          {"minute", kMinute},
+                                                          {"minutes", kMinute},
+                                                          {"h", kHour},
+                                                          {"hour", kHour},
+                                                          {"hours", kHour},
+                                                          {"d", kDay},
+                                                          {"day", kDay},
+                                                          {"days", kDay}};
   const std::size_t digits = std::min(text.find_first_not_of("0123456789."), text.size());
   const auto count = number<double>(text.substr(0, digits));
-  const auto unit = units.find(text.substr(digits));
+  const auto unit = units.find(text.substr(std::min(text.find_first_not_of(' ', digits), text.size())));
   if (!count || unit == units.end()) throw not_a(text, "a duration such as 40ms, 30s, 5m or 2h");
   const double nanos = *count * static_cast<double>(unit->second);
   if (nanos > static_cast<double>(kLongestDuration)) throw not_a(text, "a duration of at most 100 years");

@@ -10,7 +10,7 @@ namespace holdup {
 
 // A finite decimal number that is not negative.
 double parse_number(std::string_view text);
-// Such as 40ms or 1.5s; the units are us, ms, s, m, h and d, and a bare number is seconds.
+// Such as 40ms, 1.5s or 5 min. The units are us, ms, s, m, h and d, or their words, and a bare number is seconds.
 Nanos parse_duration(std::string_view text);
 // A number below `workers`.
 WorkerId parse_worker(std::string_view text, std::uint32_t workers);

@@ -37,7 +37,10 @@ std::string render_terms(const Json& terms) {
 }
 
 int run(const Options& options) {
-  const std::string text = fmt::format("{}", fmt::join(options.items, ","));
+  // The shell has split such a value as 500 ms.
+  std::string text;
+  for (const std::string& item : options.items)
+    text += (text.empty() ? "" : item.find('=', 1) == item.npos ? " " : ",") + item;
   if (const auto problems = analysis::parse_objectives(text).problems; !problems.empty())
     throw Error(printable(fmt::format("{}", fmt::join(problems, "; "))));
   if (text.empty() && !options.items.empty()) throw Error("an objective is empty; --clear removes them");

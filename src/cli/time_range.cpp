@@ -14,6 +14,7 @@ namespace holdup::cli {
 namespace {
 
 constexpr double kSmallestMilliseconds = 1e12;  // the year 2001; as seconds it would be far beyond kLastWindow
+constexpr double kSmallestSeconds = 1e9, kSmallestMicroseconds = 1e15;  // the same year
 
 std::optional<std::time_t> parse_date(std::string text) {
   const bool is_compact = text.size() == 8 && text.find_first_not_of("0123456789") == text.npos;
@@ -67,6 +68,10 @@ WindowId parse_time(const std::string& text, Nanos now) {
       return std::max<WindowId>(0, window_at(now - parse_duration(text)));
     }
     const double number = parse_number(text);
+    // Such a number is a time of day, or a duration with no unit, unless the clock began at 0. 0 and 1 are the
+    // beginning.
+    const bool is_too_early = number > 1 && number < kSmallestSeconds && bounded(kSmallestSeconds) <= window_at(now);
+    if (is_too_early || number >= kSmallestMicroseconds) throw Error("it is not in seconds");
     return bounded(number >= kSmallestMilliseconds ? number / 1000 : number);
   } catch (const Error&) {
     throw Error(fmt::format(

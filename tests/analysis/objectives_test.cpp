@@ -35,16 +35,52 @@ TEST(ObjectiveTerms, ABadItemIsNamedAndTheOthersHold) {
   EXPECT_TRUE(cut.limits.empty() && cut.problems.size() == 1);
 }
 
+TEST(ObjectiveTerms, AreReadAsPeopleMeanThem) {
+  const Objectives meant = parse_objectives("latency=500ms,backlog=10000,throughput=1500.5,progress=5m,for=30s");
+  for (const char* typed : {"latency=500 ms,backlog=10,000,throughput=1,500.5,progress=5 min,for=30 seconds",
+                            "latency = 500 ms backlog = 10,000 throughput= 1500.5 progress =5 minutes for=30 s",
+                            "latency=500ms; backlog=10000;\n throughput=1500.5\tprogress=5min,for='30 sec',\r\n",
+                            "\"latency=500ms,backlog=10000,throughput=1500.5,progress=5m,for=30s\""}) {
+    const Objectives read = parse_objectives(typed);
+    EXPECT_EQ(std::tie(read.limits, read.for_windows, read.problems),
+              std::tie(meant.limits, meant.for_windows, meant.problems))
+        << typed;
+  }
+}
+
+TEST(ObjectiveTerms, NoPartOfAValueTakesEffect) {
+  for (const std::string bad :
+       {"latency=2,5s", "latency=1,500ms", "latency=1m 30s", "latency=500 millis", "latency=2s p99", "progress=5,min",
+        "progress=5 M", "backlog=10 000", "backlog=10 k", "backlog=10.000", "backlog=1,00,000", "throughput=0,500",
+        "throughput=1,5", "throughput=500 /min", "throughput=500 per minute", "for=10 weeks", "progress=5\u00a0min"}) {
+    const Objectives read = parse_objectives(bad + (bad.starts_with("latency") ? ",progress=1s" : " latency=1s"));
+    EXPECT_THAT(read.limits, ElementsAre(Pair(testing::_, kOne))) << bad;
+    EXPECT_EQ(read.for_windows, kDefaultForWindows) << bad;
+    EXPECT_THAT(read.problems, ElementsAre(testing::StartsWith(bad + ": ")));
+  }
+}
+
+TEST(ObjectiveTerms, NoPartOfALabelTakesEffect) {
+  const Labels read = parse_labels("owner=payments, billing,tier=1");
+  EXPECT_THAT(read.values, ElementsAre(Pair("tier", "1")));
+  EXPECT_THAT(read.problems, ElementsAre(testing::StartsWith("owner=payments, billing: ")));
+  for (const char* typed :
+       {"owner=data eng tier=1", "owner=data eng;tier=1", R"(owner="data eng", tier = 1)", "'owner=data eng,tier=1'"})
+    EXPECT_THAT(parse_labels(typed).values, ElementsAre(Pair("owner", "data eng"), Pair("tier", "1"))) << typed;
+}
+
 TEST(ObjectiveTerms, LabelsAreBoundedText) {
   EXPECT_THAT(parse_labels(R"(tier=1, owner=a "b"={{c}}\)").values,
               ElementsAre(Pair("owner", R"(a "b"={{c}}\)"), Pair("tier", "1")));
   for (const std::string& bad :
-       std::vector<std::string>{"job_name=x", "severity=none", "__name__=x", "a-b=1", "1a=1", "a=", "a", "tier=2",
+       std::vector<std::string>{"job_name=x", "severity=none", "__name__=x", "a-b=1", "1a=1", "a=", "a=1,2", "tier=2",
                                 "a=" + std::string(129, 'x'), std::string(64, 'a') + "=1"}) {
     const Labels read = parse_labels("tier=1," + bad);
     EXPECT_THAT(read.values, ElementsAre(Pair("tier", "1"))) << bad;
     EXPECT_EQ(read.problems.size(), 1) << bad;
   }
+  EXPECT_THAT(parse_labels("a,tier=1").problems, ElementsAre(testing::StartsWith("a: ")));
+  EXPECT_THAT(parse_labels("a,tier=1").values, ElementsAre(Pair("tier", "1")));
   std::string many;
   for (int label = 0; label < 30; ++label) many += "l" + std::to_string(label) + "=1,";
   EXPECT_EQ(parse_labels(many).values.size(), kMaxLabels);

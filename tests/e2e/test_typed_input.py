@@ -12,5 +12,9 @@ def test_urls_and_dates_mean_what_they_seem_to(cluster: Cluster) -> None:
         "a space after the comma": cluster.run("status", f"--cluster={first}, {second}").returncode == 0,
         "a port past 65535": "is not a URL" in cluster.run("status", f"--cluster={host}:{int(port) + 65536}").stderr,
         "a date with no dashes": cluster.run("reports", "--to=20990101").returncode == 0,
+        "a time of day with no colon": "is not a time" in cluster.run("reports", "--from=1723").stderr,
+        "nanoseconds": "is not a time" in cluster.run("reports", f"--to={10**18}").stderr,
+        "a unit as a word": cluster.run("reports", "--last=5 min").returncode == 0,
+        "a unit as an argument": "at most 0.5 s" in cluster.run("objectives", "latency=500", "ms", "for=5s").stdout,
     }
     assert all(outcomes.values()), outcomes

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <regex>
 #include <set>
 
 #include "base/error.hpp"
@@ -19,26 +20,57 @@ constexpr Nanos kLongestTerm = 7 * 24 * 3600 * kSecond;
 constexpr auto kReservedLabels = std::to_array<std::string_view>(
     {"alertname", "alertstate", "severity", "job", "job_name", "kind", "host", "objective", "instance", "pod"});
 
-std::string_view without_blanks(std::string_view text) {
-  constexpr std::string_view kBlanks = " \t\r\n";
-  text.remove_prefix(std::min(text.find_first_not_of(kBlanks), text.size()));
-  return text.substr(0, text.find_last_not_of(kBlanks) + 1);
+constexpr std::string_view kBlanks = " \t\r\n", kSeparators = ",; \t\r\n";
+
+std::string_view without(std::string_view marks, std::string_view text) {
+  text.remove_prefix(std::min(text.find_first_not_of(marks), text.size()));
+  return text.substr(0, text.find_last_not_of(marks) + 1);
+}
+
+// A file of variables or a configuration may pass on the quotes that a shell would have taken off.
+std::string_view bare(std::string_view text) {
+  text = without(kBlanks, text);
+  const bool is_quoted =
+      text.size() > 1 && (text[0] == '"' || text[0] == '\'') && text.find(text[0], 1) == text.size() - 1;
+  return is_quoted ? without(kBlanks, text.substr(1, text.size() - 2)) : text;
+}
+
+bool is_name(std::string_view text) {
+  const auto is_letter = [](char each) { return (each >= 'a' && each <= 'z') || (each >= 'A' && each <= 'Z'); };
+  const auto may_follow = [&](char each) { return is_letter(each) || (each >= '0' && each <= '9') || each == '_'; };
+  return !text.empty() && is_letter(text[0]) && std::ranges::all_of(text, may_follow);
+}
+
+// A value goes on until the next name, so that no part of it is ever read alone. `stands_alone` says which words are
+// names even with no = after them.
+std::vector<std::string_view> split_items(std::string_view text, auto stands_alone) {
+  std::vector<std::string_view> items;
+  for (std::size_t end = 0, begin = 0; (begin = text.find_first_not_of(kSeparators, end)) != text.npos;) {
+    const bool follows_comma = text.substr(end, begin - end).find(',') != text.npos;
+    end = std::min(text.find_first_of(kSeparators, begin), text.size());
+    const std::string_view word = text.substr(begin, end - begin), name = word.substr(0, word.find('='));
+    const bool is_assigned = without(kBlanks, text.substr(begin + name.size())).starts_with('=');
+    if (items.empty() || (is_assigned && (follows_comma || is_name(name))) || stands_alone(name)) {
+      items.push_back(word);
+    } else {
+      items.back() = {items.back().begin(), word.end()};
+    }
+  }
+  return items;
 }
 
 // Calls `take` with each item's name and value. Returns what is wrong with the others, or what `take` threw for them.
-std::vector<std::string> read_items(std::string_view text, auto take) {
+std::vector<std::string> read_items(std::string_view text, auto stands_alone, auto take) {
   if (text.size() > kMaxSettingBytes) return {fmt::format("the text is over {} bytes long", kMaxSettingBytes)};
   std::vector<std::string> problems;
   std::set<std::string_view> names;
-  for (const std::string_view piece : split(text, ',')) {
-    const std::string_view item = without_blanks(piece);
-    if (item.empty()) continue;
+  for (const std::string_view item : split_items(bare(text), stands_alone)) {
     try {
       const std::size_t equals = item.find('=');
       if (equals == std::string_view::npos) throw Error("write it as NAME=VALUE");
-      const std::string_view name = without_blanks(item.substr(0, equals));
+      const std::string_view name = without(kBlanks, item.substr(0, equals));
       if (!names.insert(name).second) throw Error("that name is given twice");
-      take(name, without_blanks(item.substr(equals + 1)));
+      take(name, bare(item.substr(equals + 1)));
     } catch (const Error& error) {
       if (problems.size() < kMostProblems) problems.push_back(fmt::format("{}: {}", item, error.what()));
     }
@@ -52,10 +84,19 @@ Nanos duration_from(std::string_view value, Nanos least, std::string_view in_wor
   return time;
 }
 
+// Commas may stand between thousands. Anywhere else they may be decimal commas, as a point may stand between thousands.
+double count_from(Measure measure, std::string_view value) {
+  static const std::regex kThousands(R"([1-9]\d{0,2}(,\d{3})+(\.\d+)?)"), kPointed(R"([1-9]\d{0,2}\.\d{3})");
+  std::string digits(value);
+  if (measure == Measure::backlog && std::regex_match(digits, kPointed)) throw Error("write it with no point");
+  if (std::regex_match(digits, kThousands)) std::erase(digits, ',');
+  return parse_number(digits);
+}
+
 Level limit_from(Measure measure, std::string_view value) {
   if (measure == Measure::latency) return level_of(duration_from(value, kMillisecond, "1ms"));
   if (measure == Measure::progress) return level_of(duration_from(value, kWindowLength, "1s"));
-  const double count = parse_number(value);
+  const double count = count_from(measure, value);
   if (count > kGreatestCount) throw Error("it must be at most 1e14");
   const Level limit = std::llround(count * kOne);
   if (measure == Measure::throughput && limit == 0) throw Error("it must be at least 0.0001");
@@ -63,24 +104,25 @@ Level limit_from(Measure measure, std::string_view value) {
 }
 
 void check_label(std::string_view name, std::string_view value) {
-  const auto is_letter = [](char each) { return (each >= 'a' && each <= 'z') || (each >= 'A' && each <= 'Z'); };
-  const auto may_follow = [&](char each) { return is_letter(each) || (each >= '0' && each <= '9') || each == '_'; };
-  if (name.empty() || name.size() > kMaxLabelNameBytes || !is_letter(name[0]) || !std::ranges::all_of(name, may_follow))
+  if (!is_name(name) || name.size() > kMaxLabelNameBytes)
     throw Error(fmt::format("a name is a letter and up to {} more letters, digits or _", kMaxLabelNameBytes - 1));
   if (std::ranges::count(kReservedLabels, name) > 0) throw Error("alerts have a label of that name already");
   if (value.empty() || value.size() > kMaxLabelValueBytes)
     throw Error(fmt::format("a value has from 1 to {} bytes", kMaxLabelValueBytes));
+  if (value.find(',') != value.npos) throw Error("a value has no comma, and the next label needs a name and =");
 }
 
 }  // namespace
 
 Objectives parse_objectives(std::string_view text) {
   Objectives objectives;
-  if (without_blanks(text) == kNoObjectives) return objectives;
-  std::string items(text);
-  std::ranges::replace(items, ' ', ',');
+  if (bare(text) == kNoObjectives) return objectives;
+  const auto is_term = [](std::string_view word) {
+    return word == "for" || word == kNoObjectives ||
+           std::ranges::any_of(kMeasureNames, [&](std::string_view name) { return word.starts_with(name); });
+  };
   bool has_for = false;
-  objectives.problems = read_items(items, [&](std::string_view name, std::string_view value) {
+  objectives.problems = read_items(text, is_term, [&](std::string_view name, std::string_view value) {
     if (name == "for") {
       objectives.for_windows = (duration_from(value, 0, "0s") + kWindowLength - 1) / kWindowLength;
       has_for = true;
@@ -98,7 +140,8 @@ Objectives parse_objectives(std::string_view text) {
 
 Labels parse_labels(std::string_view text) {
   Labels labels;
-  labels.problems = read_items(text, [&](std::string_view name, std::string_view value) {
+  const auto never = [](std::string_view) { return false; };
+  labels.problems = read_items(text, never, [&](std::string_view name, std::string_view value) {
     check_label(name, value);
     if (labels.values.size() == kMaxLabels) throw Error(fmt::format("a job has at most {} labels", kMaxLabels));
     labels.values.emplace(name, value);

@@ -1,6 +1,7 @@
 // A job's objectives and labels, read from the text in which users give them.
 //
-// Nothing here throws. An item that is bad is left out and named, and the others hold.
+// Nothing here throws. An item that is not wholly understood is left out and named, and the others hold. Commas,
+// semicolons or blanks separate the items.
 #pragma once
 
 #include <array>
@@ -42,7 +43,7 @@ struct Labels {
   std::vector<std::string> problems;
 };
 
-// Such as "latency=2s,for=30s". Commas or spaces separate the items.
+// Such as "latency=2s,for=30s".
 Objectives parse_objectives(std::string_view text);
 // Such as "tier=1,owner=payments".
 Labels parse_labels(std::string_view text);
