@@ -50,6 +50,8 @@ struct Vitals {
   Sign state_ns;  // it ran in its state store, as samples of its stack show
   // How long its oldest asynchronous request has waited, while it knows of no answer to compare that with.
   Sign unanswered_ns;
+  // The age of the oldest work that it has yet to finish or pass on, leaving out time in windows and timers.
+  Sign held_ns;
   std::string frame;  // where its code was, as `Class.method`; empty if unavailable
   Samples samples;    // they have a section of their own
   // So have these, which are its process's. One worker of the process has them, in the last slice of each window.
@@ -88,7 +90,8 @@ inline constexpr auto kSigns = std::to_array<SignField>({{"sampled_ns", &Vitals:
                                                          {"failed_checkpoints", &Vitals::failed_checkpoints, true},
                                                          {"unstored_checkpoints", &Vitals::unstored_checkpoints, true},
                                                          {"state_ns", &Vitals::state_ns},
-                                                         {"unanswered_ns", &Vitals::unanswered_ns, true}});
+                                                         {"unanswered_ns", &Vitals::unanswered_ns, true},
+                                                         {"held_ns", &Vitals::held_ns, true}});
 
 constexpr std::uint32_t sign_number(Sign Vitals::*member) {
   std::uint32_t number = 0;

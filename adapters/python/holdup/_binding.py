@@ -65,6 +65,7 @@ class Sign(enum.IntEnum):
     UNSTORED_CHECKPOINTS = 18
     STATE_NS = 19
     UNANSWERED_NS = 20
+    HELD_NS = 21
 
 
 _RawCounters = c_uint64 * len(Counters._fields)
