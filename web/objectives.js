@@ -8,7 +8,13 @@ const TERMS = {
   throughput: ["Throughput at least", value => `${count(value)}/s`],
   progress: ["Progress at least every", duration],
 };
-const UNMEASURED = {starting: "The job is starting", ended: "The job has ended", missing: "Events are missing"};
+const UNMEASURED = {
+  starting: "The job is starting",
+  ended: "The job has ended",
+  missing: "Events are missing",
+  unseen: "Some work cannot be seen",
+  unobserved: "holdup has had a gap",
+};
 
 function fact({name, limit, value, met, note, lost, breached_s: breached}) {
   const [words, figure] = TERMS[name] || [name, count];

@@ -35,8 +35,10 @@ std::string state_in_words(const Json& objective) {
   if (objective.at("met").is_null()) {
     if (note == "starting" || note == "ended") return note == "ended" ? "the job has ended" : "the job is starting";
     return fmt::format("{}, because {}", objective.contains("lost") ? "CANNOT BE MEASURED" + lasted : "not measured",
-                       note == "missing"
-                           ? "events are missing"
+                       note == "missing"  ? "events are missing"
+                       : note == "unseen" ? "part of the job's work cannot be seen"
+                       : note == "unobserved"
+                           ? "holdup itself has had a gap"
                            : fmt::format("the job does not record {}", words_of(text(objective, "name")).needs));
   }
   if (note == "idle") return "met, as the job has nothing to do";

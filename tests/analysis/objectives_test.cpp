@@ -2,8 +2,8 @@
 #include <gmock/gmock.h>
 
 #include "analysis/elastic.hpp"
+#include "analysis/objective_course.hpp"
 #include "analysis/objectives/terms.hpp"
-#include "analysis/script.hpp"
 
 namespace holdup::analysis {
 namespace {
@@ -132,24 +132,8 @@ struct Feed {
   }
 };
 
-std::vector<SealedWindow> held_to(const std::string& objectives, const Script& script, int count) {
-  std::vector<SealedWindow> windows = script.cut(count);
-  for (SealedWindow& window : windows) window.spec.settings[kObjectivesSetting] = objectives;
-  return windows;
-}
-
 std::vector<Json> under(const std::string& objectives, const Feed& job, int windows) {
   return reports(held_to(objectives, job.write(windows), windows));
-}
-
-// A letter for each window: '.' met, 'x' breached, 'l' lost, and '?' not measured otherwise.
-std::string course(const std::vector<Json>& all, std::size_t objective = 0) {
-  std::string letters;
-  for (const Json& report : all) {
-    const Json& each = report.at("objectives").at(objective);
-    letters += each["met"].is_null() ? (each.contains("lost") ? 'l' : '?') : each["met"] == true ? '.' : 'x';
-  }
-  return letters;
 }
 
 constexpr const char* kAllFour = "latency=1s,backlog=2000,throughput=3000,progress=3s";
@@ -258,8 +242,7 @@ TEST(Objective, LatencyThatIsNotToldIsEstimatedFromPathsAndQueues) {
   job.tells_latency_until = 0;
   const std::vector<Json> all = under("latency=1s", job, 22);
   EXPECT_NEAR(all[8]["measures"]["latency"].get<double>(), 0.005, 0.002);
-  // What arrives now will wait longer than what leaves now has.
-  EXPECT_NEAR(all[20]["measures"]["latency"].get<double>(), 2 * told[20]["measures"]["latency"].get<double>(), 1.5);
+  EXPECT_NEAR(all[20]["measures"]["latency"].get<double>(), told[20]["measures"]["latency"].get<double>(), 0.2);
   EXPECT_EQ(course(all).substr(12), std::string(10, 'x'));
 }
 

@@ -18,8 +18,10 @@ Watch = Callable[[str, Callable[[Events], object]], Events]
 
 
 @contextlib.contextmanager
-def running(directory: Path, how: str, backend: str = "hashmap", **faults: int) -> Iterator[Watch]:
-    """Runs Profiles.java. The result returns the events of its stage, once they show something."""
+def running(
+    directory: Path, how: str, backend: str = "hashmap", worker: int = PROFILE, **faults: int
+) -> Iterator[Watch]:
+    """Runs Profiles.java. The result returns the events of that worker, once they show something."""
     if not shutil.which("micromamba"):
         pytest.skip("needs micromamba")
     subprocess.run([ROOT / "adapters/flink/build"], check=True)
@@ -33,7 +35,7 @@ def running(directory: Path, how: str, backend: str = "hashmap", **faults: int) 
         def probe(holds: Callable[[Events], object]) -> Events | None:
             if cluster.run("export", "--job", JOB, "--last", "3s", "--out", trace).returncode != 0:
                 return None
-            events = [e for e in map(json.loads, trace.read_text().splitlines()) if e.get("worker") == PROFILE]
+            events = [e for e in map(json.loads, trace.read_text().splitlines()) if e.get("worker") == worker]
             return events if holds(events) else None
 
         yield lambda what, holds: wait_for(lambda: probe(holds), what, 120)
@@ -72,3 +74,8 @@ def test_a_slow_subtask_counts_its_records_long_before_its_buffer_is_done(tmp_pa
     """A buffer holds thousands of records, which take it minutes."""
     with running(tmp_path, "work", profile_ms=200) as watch:
         watch("counts", lambda events: sum(records([e]) == 1 for e in events) >= 3)
+
+
+def test_output_that_waits_in_buffers_tells_its_age(tmp_path: Path) -> None:
+    with running(tmp_path, "work", worker=0, profile_ms=200) as watch:
+        watch("old output", lambda events: any(e.get("held_ns", 0) >= 5e9 for e in events))

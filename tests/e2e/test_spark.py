@@ -126,6 +126,38 @@ def test_a_stage_of_pyspark_keeps_its_name_and_the_job_its_objectives(shared_clu
 
 
 @pytest.mark.parametrize("version", [OLDER, NEWEST])
+def test_a_stream_that_leaves_files_unread_tells_its_lag(shared_cluster: Cluster, tmp_path: Path, version: str) -> None:
+    job = f"capped-{version}"
+    with Spark(tmp_path, shared_cluster.environment, version) as spark:
+        spark.submit(job, "local[1]", [ROOT / "tests/data/spark/capped_stream.py", tmp_path / "stream"])
+        next_report(shared_cluster, job, lambda _: True)
+        late = wait_for_event(shared_cluster, job, lambda event: event.get("held_ns", 0) >= 10e9)
+        wait_for_event(shared_cluster, job, lambda event: event.get("held_ns") == 0, late["t"] / 1e9)
+
+
+@pytest.mark.parametrize(
+    "trigger_ms, batch_ms, most, lag_ms",
+    [
+        (5000, 700, 10**6, 0),
+        (0, 700, 10**6, 1400),
+        (500, 900, 10**6, 1800),
+        (1000, 200, 500, 300_000),
+        (0, 2000, 500, 900_000),
+    ],
+)
+def test_a_streams_lag_is_the_age_of_its_oldest_offset(
+    tmp_path: Path, trigger_ms: int, batch_ms: int, most: int, lag_ms: int
+) -> None:
+    home = subprocess.check_output([ROOT / "adapters/spark/find-spark"], text=True).strip()
+    path = f"{PLUGIN}:{home}/jars/*:{tmp_path}"
+    source = ROOT / "tests/data/spark/Batches.java"
+    subprocess.run(["javac", "-proc:none", "-cp", path, "-d", tmp_path, source], check=True)
+    command = ["java", "-cp", path, "holdup.spark.Batches", *map(str, (trigger_ms, batch_ms, most))]
+    *_, last, rested = map(int, subprocess.check_output(command).split())
+    assert last == pytest.approx(lag_ms, rel=0.02) and rested == 0
+
+
+@pytest.mark.parametrize("version", [OLDER, NEWEST])
 def test_queries_that_differ_only_in_values_share_a_stage(
     shared_cluster: Cluster, tmp_path: Path, version: str
 ) -> None:

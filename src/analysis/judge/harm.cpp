@@ -3,6 +3,7 @@
 #include "analysis/judge/confirmation.hpp"
 #include "analysis/judge/doubts.hpp"
 #include "analysis/judge/phases.hpp"
+#include "analysis/judge/quiet_sources.hpp"
 #include "analysis/judge/scale.hpp"
 #include "analysis/judge/sequential_test.hpp"
 
@@ -297,6 +298,8 @@ void assess_health(const Case& now, Verdict& verdict) {
                      !has_root && now.totals.overrun == 0 && symptom.halted.empty() && !verdict.falls_behind &&
                      !verdict.next.climb.is_rising();
   verdict.keeps_up |= works_off && !has_root;
+  const bool does_less = verdict.health == Verdict::Health::slower || verdict.health == Verdict::Health::stopped;
+  verdict.keeps_up |= does_less && only_lacks_input(now, verdict);
   if (symptom.throughput) verdict.symptom.throughput = times(*symptom.throughput, symptom.drift);
   if (symptom.latency) verdict.symptom.latency = times(*symptom.latency, symptom.latency_drift);
 }

@@ -49,6 +49,8 @@ inline constexpr Nanos kLongestPhase = 300 * kSecond;
 inline constexpr Nanos kPatience = 800 * kMillisecond;
 // or than this many times its usual length.
 inline constexpr Ratio kOverdue = percent(200);
+// Outputs that come by chance, from input that is being worked through, are overdue only after this many times.
+inline constexpr Ratio kRarelyOverdue = percent(800);
 // On a network that loses packets, a message may take this long and still arrive: five time-outs in a row.
 inline constexpr Nanos kLongestBackOff = 6400 * kMillisecond;
 // Work or input has collapsed below this part of its usual.

@@ -147,4 +147,20 @@ class Sources : WaitGraph {
 
 std::vector<Finding> find_quiet_sources(const WaitGraph& waits) { return Sources(waits).find(); }
 
+bool only_lacks_input(const Case& now, const Verdict& verdict) {
+  const JobTotals& totals = now.totals;
+  const ReaderTotals& readers = totals.readers;
+  const bool has_read_all =
+      readers.count > 0 && readers.telling == readers.count && readers.held == 0 &&
+      totals.input.backlog <= readers.records / kManyRuns + BacklogTotals::kMostMarkers * readers.count &&
+      !verdict.falls_behind && !verdict.next.climb.is_rising();
+  const Finding* finding = verdict.findings.empty() ? nullptr : &verdict.findings.front();
+  const bool is_starved = finding != nullptr && finding->culprit.kind == Trouble::starved;
+  const bool holds_work =
+      totals.busiest >= kFlatOut || totals.unanswered > 0 || (finding != nullptr && finding->certain && !is_starved);
+  // What other partitions have given may be held back for a quiet one's watermark.
+  const bool owes_nothing = readers.records == 0 || (is_starved && verdict.symptom.halted.empty());
+  return has_read_all && owes_nothing && !holds_work && totals.lacking == 0 && !now.is_blind();
+}
+
 }  // namespace holdup::analysis

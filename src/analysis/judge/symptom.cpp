@@ -2,6 +2,7 @@
 
 #include "analysis/judge/measures/latency.hpp"
 #include "analysis/judge/phases.hpp"
+#include "analysis/judge/progress.hpp"
 #include "analysis/window/fetches.hpp"
 
 namespace holdup::analysis {
@@ -45,9 +46,10 @@ struct Vigil {
   std::vector<std::pair<Nanos, Ratio>> waits;  // each with the work that its worker usually does
   int working = 0;                             // workers that are mostly busy, and finish their runs
   bool has_input = false;                      // as far as is known
+  bool gets_on = false;                        // with work that need not have had a result yet
 };
 
-std::map<WorkerId, Vigil> keep_vigil(const Case& now) {
+std::map<WorkerId, Vigil> keep_vigil(const Case& now, const StallPast& stall) {
   std::map<WorkerId, Vigil> crews;
   for (WorkerId id = 0; id < now.members.size(); ++id) {
     const Member& member = now.members[id];
@@ -63,6 +65,11 @@ std::map<WorkerId, Vigil> keep_vigil(const Case& now) {
     }
     if (member.outputs.windows > 1) crew.outputs.add(member.outputs);
     if (member.outputs.known) crew.since_output = std::min(crew.since_output, member.outputs.since());
+    crew.gets_on |= member.outputs.known && worker.vitals.backlog && finishes_tasks(now, stall);
+  }
+  for (const WorkerId id : find_sifting_crews(now)) {
+    Vigil& crew = crews[id];
+    crew.gets_on |= crew.outputs.is_known() && crew.since_output < rarely_overdue(crew.outputs.usual);
   }
   return crews;
 }
@@ -75,14 +82,14 @@ Nanos halt_of(const Case& now, const Vigil& crew) {
   const bool goes_on =
       crew.since_output + now.overdue(usual) < crew.exchanges.since || crew.working == std::ssize(crew.waits);
   return std::max(
-      {overdue(crew.since_output, crew.outputs.is_known() ? crew.outputs.usual : kMaxAmount),
+      {overdue(crew.since_output, crew.outputs.is_known() && !crew.gets_on ? crew.outputs.usual : kMaxAmount),
        goes_on ? 0 : overdue(crew.exchanges.since, usual),
        crew.outputs.is_known() || now.before.lessons == 0 ? 0 : overdue(weighted_quantile(crew.waits, kAlike), usual)});
 }
 
 // Returns the part of the workers that have halted.
-Ratio find_halted(const Case& now, Symptom& symptom) {
-  const std::map<WorkerId, Vigil> crews = keep_vigil(now);
+Ratio find_halted(const Case& now, const StallPast& stall, Symptom& symptom) {
+  const std::map<WorkerId, Vigil> crews = keep_vigil(now, stall);
   const bool some_go_on = std::ranges::any_of(crews, [&](const auto& crew) { return halt_of(now, crew.second) == 0; });
   std::int64_t halted = 0, all = 0;
   for (const auto& [id, crew] : crews) {
@@ -90,7 +97,9 @@ Ratio find_halted(const Case& now, Symptom& symptom) {
     if (crew.since_output != kMaxAmount)
       symptom.since_output = std::min(symptom.since_output.value_or(kMaxAmount), crew.since_output);
     // A part of the job that has read all of its input is only idle.
-    const Nanos halt = some_go_on && !crew.has_input ? 0 : halt_of(now, crew);
+    const bool is_idle = some_go_on && !crew.has_input;
+    if (is_idle || crew.gets_on) symptom.at_ease.insert(id);
+    const Nanos halt = is_idle ? 0 : halt_of(now, crew);
     if (halt == 0) continue;
     symptom.halted.insert(id);
     symptom.halted_for = std::max(symptom.halted_for, halt);
@@ -132,6 +141,7 @@ Symptom measure_symptom(const Case& now, Past& next) {
     next.job.forget_slices();
     return symptom;
   }
+  follow_tasks(now, next.stall);
   symptom.flow = measure_flow(now, next.flow);
   measure_speed(now, next, symptom);
   const bool drains = symptom.flow.drains && next.flow.basis == FlowPast::Basis::demand && now.span == 1 &&
@@ -160,7 +170,7 @@ Symptom measure_symptom(const Case& now, Past& next) {
     return now.seen.running_for(now.seen.workers[id]) <= longest_phase(now, next.phase, id);
   };
   if (symptom.unsettled && at_work && std::ranges::all_of(now.seen.ids(), may_be_a_phase)) return symptom;
-  if (const Ratio halted = find_halted(now, symptom); halted > 0 && now.has_past()) {
+  if (const Ratio halted = find_halted(now, next.stall, symptom); halted > 0 && now.has_past()) {
     // Even a small part that has halted is beyond doubt.
     const Ratio harm = std::max({halted, kAlike, symptom.harm.value_or(0)});
     symptom.strain = symptom.sure_harm = *(symptom.harm = harm);

@@ -19,6 +19,7 @@ struct Symptom {
   Ratio shortfall = 0;        // and without allowing for the past's range, which one window may fall in by chance
   std::set<WorkerId> halted;  // the crews whose outputs, messages or waits are overdue
   Nanos halted_for = 0;
+  std::set<WorkerId> at_ease;     // the crews that owe no output: they have no input, or get on with what they have
   bool stopped = false;           // those crews are most of the job
   Ratio below_worst = 0;          // how many times slower it is than at its worst lately
   Ratio slowdown = 0;             // the part of `sure_harm` that is in throughput

@@ -59,7 +59,7 @@ struct Verdict {
   bool may_be_routine = false;    // its harm may be its own way, such as a first checkpoint or a change of pace
   bool awaits_input = false;      // only the end of a lull can show whether its fault is over, so none is named
   bool has_run_dry = false;       // its input only trickles, and that is not its habit
-  bool keeps_up = false;          // it is slower only in its latency
+  bool keeps_up = false;          // it is slower only in its latency, or for want of input
   bool catches_up = false;        // its harm is the backlog that a fault has left, so there is nothing to find
   bool abstained = false;
   std::int64_t failed_checkpoints = 0;  // in a row

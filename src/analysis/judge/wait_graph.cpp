@@ -12,7 +12,8 @@ WaitGraph::WaitGraph(const Case& now, const Symptom& symptom)
     if (member.life != Life::unborn && !member.bystander) workers_.push_back(id);
     if (member.is_live() && member.busy >= std::max(kFlatOut, times(member.usual_busy, kMarked)))
       swamped_.push_back(id);
-    if (member.is_live() && is_overdue(member.outputs) && member.outputs.is_steady())
+    if (member.is_live() && is_overdue(member.outputs) && member.outputs.is_steady() &&
+        !symptom.at_ease.contains(member.crew))
       short_of_outputs_.insert(member.crew);
     // One that takes messages between its waits is still held up, if it can pass nothing on.
     const Nanos blocked = seen_.workers[id].total(&WorkerSummary::blocked);

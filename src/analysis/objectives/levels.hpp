@@ -15,20 +15,28 @@ struct Reading {
     idle,      // the job has nothing to do, so the value breaches no limit
     starting,  // there is no value yet
     ended,
-    untold,   // the job does not record what the value needs
-    missing,  // events are lacking. If there is a value, the true one is at least that
+    untold,  // the job does not record what the value needs
+    // With the rest, a value is only a part of the true one.
+    missing,     // the job's events are lacking
+    unseen,      // the estimate cannot see some part of the job
+    unobserved,  // holdup itself has a gap
   };
 
   std::optional<Level> value;
   Note note = Note::none;
+  std::optional<Level> most;  // that a value which is only a part can be
+
+  bool is_part() const { return note >= Note::missing; }
 };
 
 using Readings = std::array<Reading, kMeasureNames.size()>;
 
-// Brings `past` up to this window.
-Readings read_levels(const Case& now, const Verdict& verdict, LevelsPast& past);
+// Brings `past` up to this window. So many windows before it have no report, though the generation is the same.
+Readings read_levels(const Case& now, const Verdict& verdict, WindowId skipped, LevelsPast& past);
 
 // What a new generation takes over: which figures the job records.
-inline LevelsPast after_relaunch(const LevelsPast& past) { return {past.basis, past.marks_outputs}; }
+inline LevelsPast after_relaunch(const LevelsPast& past) {
+  return {.basis = past.basis, .marks_outputs = past.marks_outputs, .has_steady_outputs = past.has_steady_outputs};
+}
 
 }  // namespace holdup::analysis

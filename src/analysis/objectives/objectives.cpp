@@ -20,16 +20,19 @@ std::optional<bool> is_met(Measure measure, Level limit, const Reading& reading)
   const bool is_floor = measure == Measure::throughput;
   const bool met = is_floor ? *reading.value >= limit : *reading.value <= limit;
   // A part of the true value can show only that it is high.
-  if (reading.note == Reading::Note::missing && met != is_floor) return std::nullopt;
+  if (reading.is_part() && met != is_floor && !(reading.most && *reading.most <= limit)) return std::nullopt;
   return met;
 }
 
-// An objective that can no longer be measured counts as breached. Returns whether this window does.
+// An objective that can no longer be measured counts as breached. Returns whether this window does. holdup's own gaps
+// stop the clock. An estimate that is only unsure is no breach.
 bool follow_breach(std::optional<bool> met, Reading::Note note, BreachPast& past) {
   past.was_measured |= met.has_value() && note != Reading::Note::idle;
   if (note == Reading::Note::ended) past = {past.was_measured};
-  if (!met && (!past.was_measured || note == Reading::Note::starting || note == Reading::Note::ended)) return false;
-  if (met != true) {
+  const bool pauses =
+      note == Reading::Note::starting || note == Reading::Note::ended || note == Reading::Note::unobserved;
+  if (!met && (!past.was_measured || pauses)) return false;
+  if (!met.value_or(note == Reading::Note::unseen)) {
     ++past.breached;
     past.met_in_a_row = 0;
     return true;
@@ -39,7 +42,7 @@ bool follow_breach(std::optional<bool> met, Reading::Note note, BreachPast& past
 }
 
 Json objective_json(Measure measure, Level limit, const Reading& reading, BreachPast& past) {
-  constexpr std::array kNotes{"", "idle", "starting", "ended", "untold", "missing"};
+  constexpr std::array kNotes{"", "idle", "starting", "ended", "untold", "missing", "unseen", "unobserved"};
   const std::optional<bool> met = is_met(measure, limit, reading);
   const bool is_breached = follow_breach(met, reading.note, past);
   Json json{{"name", kMeasureNames.at(static_cast<std::size_t>(measure))},
@@ -55,8 +58,8 @@ Json objective_json(Measure measure, Level limit, const Reading& reading, Breach
 Json measures_json(const Readings& readings, const Verdict& verdict) {
   Json json = Json::object();
   for (std::size_t measure = 0; measure < readings.size(); ++measure) {
-    const auto& [value, note] = readings[measure];
-    if (value && note != Reading::Note::missing) json[kMeasureNames.at(measure)] = level_json(value);
+    const Reading& reading = readings[measure];
+    if (reading.value && !reading.is_part()) json[kMeasureNames.at(measure)] = level_json(reading.value);
   }
   if (const Uploads& uploads = verdict.next.uploads; uploads.open + uploads.usual > 0)
     json["checkpoint_upload"] = level_json(level_of(uploads.open));
@@ -72,11 +75,14 @@ std::string setting_of(const WindowSpec& spec, const char* name) {
 
 ObjectivesPast write_objectives(const Case& now, const Verdict& verdict, ObjectivesPast past, JsonWriter& json) {
   const WindowSpec& spec = now.seen.spec;
-  if (spec.window - std::exchange(past.window, spec.window) > kLongestGapInABreach) {
+  const WindowId since = spec.window - std::exchange(past.window, spec.window);
+  if (since > kLongestGapInABreach) {
     for (auto& [measure, breach] : past.breaches) breach = {breach.was_measured};
   }
-  if (std::exchange(past.generation, spec.generation) != spec.generation) past.levels = after_relaunch(past.levels);
-  const Readings readings = read_levels(now, verdict, past.levels);
+  const bool is_relaunched = std::exchange(past.generation, spec.generation) != spec.generation;
+  if (is_relaunched) past.levels = after_relaunch(past.levels);
+  const Readings readings =
+      read_levels(now, verdict, is_relaunched ? 0 : std::max<WindowId>(since - 1, 0), past.levels);
   json.tree("measures", measures_json(readings, verdict));
 
   const bool is_ordered = !spec.ordered_objectives.empty();

@@ -3,8 +3,12 @@
 #pragma once
 
 #include <map>
+#include <optional>
+#include <set>
 #include <vector>
 
+#include "analysis/objectives/waiting_line.hpp"
+#include "base/amount.hpp"
 #include "base/pack.hpp"
 #include "base/units.hpp"
 
@@ -14,6 +18,20 @@ namespace holdup::analysis {
 struct Delivery {
   std::int64_t records = 0, windows = 0;
   MSGPACK_DEFINE(records, windows)
+};
+
+// unfinished.hpp explains it.
+struct UnfinishedPast {
+  using Edges = std::set<std::pair<std::uint32_t, std::uint32_t>>;  // from a stage to those that send to it, by hash
+
+  std::map<WorkerId, WaitingLine> backlogs, messages;  // the oldest, by their worker's index in the whole job
+  WaitingLine in_flight;
+  Edges edges;  // that were seen since work became late
+  Nanos age = 0, lately_oldest = 0;
+  std::int64_t oldest_input_ms = 0, stood = 0;
+  std::optional<std::int64_t> usually_behind_ms;
+
+  MSGPACK_DEFINE(backlogs, messages, in_flight, edges, age, lately_oldest, oldest_input_ms, stood, usually_behind_ms)
 };
 
 // Times are in windows.
@@ -34,9 +52,16 @@ struct LevelsPast {
   Nanos path = 0;                                   // the length of the latest paths
   std::int64_t staged = 0;                          // records since the last output
   int backlog_tellers = 0;                          // in the last window that lacked no worker
+  bool has_steady_outputs = false;                  // this too outlasts a generation
+  bool has_untimed_outputs = false;                 // the last had no latency
+  std::int64_t since_begun = 0, since_output = 0;
+  std::int64_t unobserved = 0;  // the last progress may be so much older, as holdup has had a gap since
+  std::int64_t since_gap = kMaxAmount;
+  UnfinishedPast unfinished;
 
   MSGPACK_DEFINE(basis, marks_outputs, tells_latency, age, since_progress, has_begun, deliveries, since_delivery,
-                 doubted_for, latency, latency_age, since_latency, path, staged, backlog_tellers)
+                 doubted_for, latency, latency_age, since_latency, path, staged, backlog_tellers, has_steady_outputs,
+                 has_untimed_outputs, since_begun, since_output, unobserved, since_gap, unfinished)
 };
 
 struct BreachPast {

@@ -6,6 +6,7 @@
 #include "analysis/judge/renumber.hpp"
 #include "analysis/report/lz77.hpp"
 #include "analysis/slice/outside.hpp"
+#include "analysis/window/renumbering.hpp"
 #include "base/base64.hpp"
 
 namespace holdup::analysis {
@@ -311,6 +312,11 @@ Precedent read(Report report, const WindowSpec& spec, const Numbering& expected)
   Past& past = precedent.past;
   if (spec.is_elastic() && !relaunched) precedent.numbering = expected.with(still_needed(past, before));
   renumber(before, precedent.numbering, past);
+  if (UnfinishedPast& work = precedent.objectives.levels.unfinished; before != precedent.numbering) {
+    const Renumbering moves(before, precedent.numbering);
+    moves.apply_to_keys(work.backlogs);
+    moves.apply_to_keys(work.messages);
+  }
   const WindowId since = spec.window - report["window"].get_int64().value();
   precedent.deployment = follow_deployment(deployment_in(report), spec, since, relaunched, before.size());
   if (!relaunched) {

@@ -103,7 +103,8 @@ Words describe(const Case& now, const Verdict& verdict, const Finding& finding, 
   if (may_be_other_work(finding) || (verdict.may_be_routine && &finding == verdict.findings.data()))
     words.text += " The events do not show whether that is a fault or another phase of the job.";
   if (!words.restart.empty()) words.advice += " " + words.restart;
-  if (verdict.keeps_up && !finding.culprit.is_accused() && verdict.next.incident.windows > kLasting)
+  const bool has_input = verdict.health == Verdict::Health::slower && finding.culprit.kind != Trouble::starved;
+  if (verdict.keeps_up && has_input && !finding.culprit.is_accused() && verdict.next.incident.windows > kLasting)
     words.advice += " Only its latency has grown. If that is meant, run `holdup accept`.";
   return words;
 }

@@ -287,7 +287,9 @@ Pace measure_throughput(const Case& now, Past& next, Symptom& symptom) {
 
   // These two are followed in any case, as they stand in while some of a stream's events are lacking.
   const auto messages = measure_rate(now, effort, "messages", past.messages, symptom);
-  const auto outputs = measure_rate(now, effort, past.counts_results ? "results" : "outputs", past.outputs, symptom);
+  auto outputs = measure_rate(now, effort, past.counts_results ? "results" : "outputs", past.outputs, symptom);
+  // Outputs that tell no count may stand for graphs of any size, so the tasks' own messages give the pace.
+  if (messages && !past.counts_results && next.stall.since_task >= 0 && now.seen.spec.is_elastic()) outputs.reset();
   const bool tells_results = past.counts_results && pace.outputs_suffice && shows_outputs;
   symptom.counted = symptom.flow.worked || tells_results;
   symptom.keeps_up = now.keeps_up;

@@ -6,10 +6,6 @@
 namespace holdup::analysis {
 namespace {
 
-bool is_reader(const Member& member, const WorkerFacts& worker) {
-  return !member.receives && !member.entries.known && (member.source || member.heard.known || worker.vitals.backlog);
-}
-
 // Where readers never count their records, the workers that they feed do so for them.
 std::int64_t records_from_readers(const Observation& seen, std::span<const Member> members) {
   const auto is_from_a_reader = [&](const WorkerSummary& slice) {
@@ -61,6 +57,7 @@ void add_role(const Member& member, const WorkerFacts& worker, JobTotals& totals
   totals.in_lock_step |= !member.groups.empty();
   totals.most_outputs = std::max(totals.most_outputs, member.usual_outputs);
   totals.is_regular |= member.outputs.is_regular();
+
   if (!member.outputs.known || !member.is_live()) return;
   ++totals.markers;
   totals.drivers += member.receives && (member.source || worker.vitals.backlog) ? 1 : 0;
@@ -86,6 +83,10 @@ void add_time(const Member& member, const WorkerFacts& worker, JobTotals& totals
 }
 
 }  // namespace
+
+bool is_reader(const Member& member, const WorkerFacts& worker) {
+  return !member.receives && !member.entries.known && (member.source || member.heard.known || worker.vitals.backlog);
+}
 
 // Time in a wait is counted only once that ends.
 bool has_rested(const Observation& seen, const WorkerFacts& worker, Ratio part) {

@@ -39,6 +39,9 @@ struct BacklogTotals {
   std::int64_t least = 0;    // within the window, as batches may come and go in that time
   std::int64_t read = 0;
   WorkerId fullest = 0;  // the one with the largest backlog
+
+  // A log's own markers, such as those of Kafka's transactions, may count as a backlog that is never read.
+  static constexpr std::int64_t kMostMarkers = 16;
 };
 
 // It leaves out bystanders, and workers that are not alive. Only `input` and `lacking` count those whose events are
@@ -71,6 +74,8 @@ struct JobTotals {
   // Whether each output ends a batch that a driver dealt out.
   bool goes_in_batches() const { return markers == 1 && drivers == 1; }
 };
+
+bool is_reader(const Member& member, const WorkerFacts& worker);
 
 // Whether it has had time to spare, in waits for input or a timer.
 bool has_rested(const Observation& seen, const WorkerFacts& worker, Ratio part);

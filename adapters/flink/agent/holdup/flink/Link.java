@@ -6,6 +6,7 @@ public final class Link {
 
   final int peer;
   final int channel;
+  final Outbox outbox;  // null at the receiving end
   private final Subtask owner;
   private long latest;
   private long latestOvertaker = NEVER;
@@ -13,19 +14,31 @@ public final class Link {
   private volatile long offeredAtNs = NEVER;
 
   Link(Subtask owner, int peer, int channel) {
+    this(owner, peer, channel, null);
+  }
+
+  Link(Subtask owner, int peer, int channel, Outbox outbox) {
+    this.outbox = outbox;
     this.owner = owner;
     this.peer = peer;
     this.channel = channel;
   }
 
+  /** A buffer is queued, and will now be filled. */
+  public void begun() {
+    outbox.begun();
+  }
+
   /** From any thread: the reader is being told that there is something to take. */
   public void offered() {
     owner.offered();
+    outbox.offered();
     offeredAtNs = System.nanoTime();
   }
 
-  /** The subpartition was polled, and `gave` a buffer or not. */
-  public void polled(boolean gave, int sequenceNumber) {
+  /** The subpartition was polled, and `gave` a buffer or not. So many are still `queued`. */
+  public void polled(boolean gave, int sequenceNumber, int queued, boolean hasMore) {
+    outbox.polled(queued, hasMore);
     final long offered = offeredAtNs;
     offeredAtNs = NEVER;
     if (gave) {

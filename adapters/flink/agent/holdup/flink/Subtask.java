@@ -106,7 +106,7 @@ public final class Subtask {
       final int[] receivers = Runs.unpack(assignment.receivers[i]);
       for (ResultSubpartition subpartition : outputs[i].getAllPartitions()) {
         final int receiver = receivers[subpartition.getSubPartitionIndex()];
-        ((Tagged) subpartition).holdupTag(new Link(this, receiver, assignment.channels[i]));
+        ((Tagged) subpartition).holdupTag(new Link(this, receiver, assignment.channels[i], vitals.newOutbox()));
         users.incrementAndGet();
       }
     }

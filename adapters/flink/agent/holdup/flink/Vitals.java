@@ -4,6 +4,7 @@ import holdup.Sign;
 import holdup.Stack;
 import holdup.Stacks;
 import holdup.Worker;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,6 +20,7 @@ public final class Vitals {
   private final int kernelThread = Worker.thisThread();
   private final Map<Object, Long> uploads = new ConcurrentHashMap<>();
   private final Replies replies;
+  private final List<Outbox> outboxes = new ArrayList<>();
   private volatile Chain chain;
   private volatile Sources sources;
   private Counter recordsOut;
@@ -40,6 +42,12 @@ public final class Vitals {
     sources = ownSources;
     recordsOut = out;
     watermarkAwaited = out != null;
+  }
+
+  synchronized Outbox newOutbox() {
+    final Outbox outbox = new Outbox(System::nanoTime);
+    outboxes.add(outbox);
+    return outbox;
   }
 
   void running(boolean now) {
@@ -102,6 +110,7 @@ public final class Vitals {
     if (replies.unansweredNs() > 0) {
       tell(Sign.UNANSWERED_NS, replies.unansweredNs());
     }
+    outboxes.stream().mapToLong(Outbox::heldNs).max().ifPresent(heldNs -> tell(Sign.HELD_NS, heldNs));
     uploads.values().stream().min(Long::compare).ifPresent(since -> tell(Sign.UPLOAD_NS, System.nanoTime() - since));
   }
 

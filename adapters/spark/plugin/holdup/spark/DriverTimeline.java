@@ -10,6 +10,7 @@ import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.spark.scheduler.TaskInfo;
 
 /**
@@ -29,6 +30,7 @@ final class DriverTimeline {
   private static final long CAUSED_WITHIN_MS = 50;
   private static final long LAUNCHED_WITHIN_MS = 200;
 
+  final Map<String, Lag> lags = new ConcurrentHashMap<>();  // of the streaming queries that are alive
   private final Worker worker;
   private final int scheduling;
   private final int program;

@@ -1,5 +1,6 @@
 package holdup.spark;
 
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Properties;
@@ -33,6 +34,7 @@ final class Listener extends SparkListener {
   private final Map<Long, Query> queries = new HashMap<>();
   private final Map<Integer, Action> jobsOutsideSql = new HashMap<>();
   private final Map<Integer, Action> actionOfStage = new HashMap<>();
+  private Streams streams;  // null until Spark SQL is known to be there
 
   Listener(Guard guard, DriverTimeline timeline, Executors executors, int cpusPerTask) {
     this.guard = guard;
@@ -50,6 +52,9 @@ final class Listener extends SparkListener {
     queries.clear();
     jobsOutsideSql.clear();
     actionOfStage.clear();
+    if (streams != null) {
+      streams.forget();
+    }
     timeline.startAfresh(missed, underway);
   }
 
@@ -128,7 +133,9 @@ final class Listener extends SparkListener {
     }
   }
 
-  private void onSqlEvent(SparkListenerEvent event) throws ReflectiveOperationException {
+  private void onSqlEvent(SparkListenerEvent event) throws IOException, ReflectiveOperationException {
+    streams = streams == null ? new Streams(timeline.lags) : streams;
+    streams.follow(event);
     if (event instanceof SparkListenerSQLExecutionStart) {
       final SparkListenerSQLExecutionStart start = (SparkListenerSQLExecutionStart) event;
       final Query outer = start.rootExecutionId().isEmpty() ? null : queries.get(start.rootExecutionId().get());

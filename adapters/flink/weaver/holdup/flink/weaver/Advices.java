@@ -23,6 +23,7 @@ import org.apache.flink.runtime.execution.ExecutionState;
 import org.apache.flink.runtime.executiongraph.Execution;
 import org.apache.flink.runtime.executiongraph.ExecutionAttemptID;
 import org.apache.flink.runtime.io.network.api.CheckpointBarrier;
+import org.apache.flink.runtime.io.network.partition.ResultSubpartition;
 import org.apache.flink.runtime.io.network.partition.ResultSubpartition.BufferAndBacklog;
 import org.apache.flink.runtime.io.network.partition.consumer.InputChannel;
 import org.apache.flink.runtime.io.network.partition.consumer.InputChannel.BufferAndAvailability;
@@ -237,10 +238,11 @@ final class Advices {
   interface Send {
     // Flink skips a buffer without bytes at the other end.
     @OnMethodExit(suppress = Throwable.class)
-    static void exit(@This Object subpartition, @Return BufferAndBacklog next) {
+    static void exit(@This ResultSubpartition subpartition, @Return BufferAndBacklog next) {
       final Link link = (Link) ((Tagged) subpartition).holdupTag();
       if (link != null) {
-        link.polled(next != null && next.buffer().readableBytes() > 0, next == null ? 0 : next.getSequenceNumber());
+        link.polled(next != null && next.buffer().readableBytes() > 0, next == null ? 0 : next.getSequenceNumber(),
+            subpartition.unsynchronizedGetNumberOfQueuedBuffers(), next != null && next.isDataAvailable());
       }
     }
   }

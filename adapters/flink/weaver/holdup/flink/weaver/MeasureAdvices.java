@@ -2,6 +2,7 @@ package holdup.flink.weaver;
 
 import holdup.flink.Checkpoints;
 import holdup.flink.Hooks;
+import holdup.flink.Link;
 import holdup.flink.Subtask;
 import holdup.flink.Tagged;
 import net.bytebuddy.asm.Advice.Argument;
@@ -16,7 +17,7 @@ import org.apache.flink.runtime.executiongraph.ExecutionAttemptID;
 import org.apache.flink.runtime.taskexecutor.slot.TaskSlotTable;
 import org.apache.flink.runtime.taskmanager.Task;
 
-/** As {@link Advices}, for counts of records, the ends of checkpoints, and keyed asynchronous requests. */
+/** As {@link Advices}, for counts of records, queued output, the ends of checkpoints, and keyed requests. */
 final class MeasureAdvices {
   private MeasureAdvices() {}
 
@@ -91,6 +92,16 @@ final class MeasureAdvices {
       final Subtask subtask = Hooks.current();
       if (subtask != null) {
         subtask.awaitAnswer(null);
+      }
+    }
+  }
+
+  interface QueueBuffer {
+    @OnMethodExit(suppress = Throwable.class)
+    static void exit(@This Object subpartition) {
+      final Link link = (Link) ((Tagged) subpartition).holdupTag();
+      if (link != null) {
+        link.begun();
       }
     }
   }

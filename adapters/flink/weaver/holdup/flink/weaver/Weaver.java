@@ -102,6 +102,7 @@ public final class Weaver {
     hook(EXECUTOR, named("yield"), "Yield");
     hook(SUBPARTITION, named("notifyDataAvailable"), "Offer");
     hook(SUBPARTITION, named("pollBuffer"), "Send");
+    measure(SUBPARTITION, named("addBuffer"), "QueueBuffer");
     hook(SUBPARTITION, named("release"), "CloseLink");
     hook(NETWORK + "partition.consumer.LocalInputChannel", named("getNextBuffer"), "Receive");
     hook(NETWORK + "partition.consumer.RemoteInputChannel", named("getNextBuffer"), "Receive");

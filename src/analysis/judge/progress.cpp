@@ -1,0 +1,55 @@
+#include "analysis/judge/progress.hpp"
+
+#include "analysis/window/fetches.hpp"
+
+namespace holdup::analysis {
+
+bool has_driver(const Case& now) {
+  const JobTotals& totals = now.totals;
+  return totals.input.count == 1 && now.job().members[totals.input.fullest].receives &&
+         (totals.goes_in_batches() || now.seen.spec.is_elastic());
+}
+
+bool has_due_outputs(const Member& member) {
+  const Rhythm& outputs = member.outputs;
+  return outputs.windows > 1 && outputs.is_steady() && (outputs.beats > 1 || member.usual_outputs >= kAlike);
+}
+
+void follow_tasks(const Case& now, StallPast& past) {
+  const BacklogTotals& input = now.totals.input;
+  if (!has_driver(now)) {
+    past.tasks = 0;
+    past.since_task = -1;
+    return;
+  }
+  // A stream's results are due with each batch, however many tasks that has.
+  const bool is_stream = now.job().seen.workers[input.fullest].vitals.held_ns.has_value();
+  const bool fell = input.least < std::exchange(past.tasks, input.backlog);
+  past.since_task = is_stream ? -1 : fell ? 0 : past.since_task < 0 ? -1 : std::min(past.since_task, kMostLessons) + 1;
+}
+
+bool finishes_tasks(const Case& now, const StallPast& past) {
+  return past.since_task >= 0 && past.tasks > 0 && past.since_task * kWindowLength < now.overdue();
+}
+
+std::set<WorkerId> find_sifting_crews(const Case& now) {
+  std::set<WorkerId> reading, others;
+  for (const WorkerId id : now.seen.ids()) {
+    const Member& member = now.members[id];
+    const WorkerFacts& worker = now.seen.workers[id];
+    if (!member.is_live()) continue;
+    const bool reads = is_reader(member, worker) && member.usual_records > 0;
+    // A quiet reader may hold the others' results back.
+    const bool is_quiet = reads && member.heard.known && member.heard.since() >= now.overdue(member.heard.usual());
+    const bool holds_work = now.seen.running_for(worker) >= now.overdue() || worker.deficit() > kManyRuns ||
+                            worker.total(&WorkerSummary::blocked) >= kPatience ||
+                            (member.busy >= kFlatOut && member.usual_busy < kFlatOut);
+
+    if (reads) reading.insert(member.crew);
+    if (is_quiet || holds_work || has_due_outputs(member) || !member.is_whole()) others.insert(member.crew);
+  }
+  std::erase_if(reading, [&](WorkerId crew) { return others.contains(crew); });
+  return reading;
+}
+
+}  // namespace holdup::analysis
