@@ -40,26 +40,31 @@ class Dask:
                 os.killpg(process.pid, signal.SIGKILL)
             process.wait()
 
-    def start(self, name: str, *arguments: object) -> subprocess.Popen[bytes]:
-        """Runs Dask's Python."""
+    def start(self, name: str, *arguments: object, **settings: str) -> subprocess.Popen[bytes]:
+        """Runs Dask's Python, with these further variables."""
         command = ["setpriv", "--pdeathsig", "KILL", str(self._python), *map(str, arguments)]
         with open(self._directory / f"{name}.out", "wb") as out, open(self._directory / f"{name}.log", "wb") as log:
             self.processes[name] = subprocess.Popen(
-                command, env=self._environment, cwd=self._directory, stdout=out, stderr=log, start_new_session=True
+                command,
+                env=self._environment | settings,
+                cwd=self._directory,
+                stdout=out,
+                stderr=log,
+                start_new_session=True,
             )
         return self.processes[name]
 
-    def start_scheduler(self, recorded: bool = True) -> None:
-        self._serve("scheduler", recorded, "scheduler", "--port", self._port)
+    def start_scheduler(self, recorded: bool = True, **settings: str) -> None:
+        self._serve("scheduler", recorded, "scheduler", "--port", self._port, **settings)
 
     def add_worker(self, name: str, threads: int = 1, recorded: bool = True) -> int:
         """Returns its process id."""
         return self._serve(name, recorded, "worker", self.address, "--name", name, "--nthreads", threads, "--no-nanny")
 
-    def _serve(self, name: str, recorded: bool, *arguments: object) -> int:
+    def _serve(self, name: str, recorded: bool, *arguments: object, **settings: str) -> int:
         on_loopback = ["--host", "127.0.0.1", "--no-dashboard", "--dashboard-address", "127.0.0.1:0"]
         preload = ["--preload", "holdup.dask"] if recorded else []
-        return self.start(name, "-m", "dask", *arguments, *on_loopback, *preload).pid
+        return self.start(name, "-m", "dask", *arguments, *on_loopback, *preload, **settings).pid
 
     def wait_for_workers(self, count: int) -> None:
         wait_for(lambda: self.log("scheduler").count("Register worker") >= count, f"{count} Dask workers", START_S)

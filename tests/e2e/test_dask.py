@@ -20,6 +20,12 @@ from local_dask import FROM_CHECKOUT, START_S, Dask
 from matching import match, wait_for_event
 
 EVERY_KIND_OF_WORK = Path(__file__).with_name("dask_work.py")
+# The scheduler records some work, and its event loop then runs no timer for four seconds.
+BUSY_LOOP = """
+import gc, time
+loop, = filter(lambda each: type(each).__name__ == "EventLoop", gc.get_objects())
+op = loop.begin(); time.sleep(4); loop.end(op)
+"""
 
 
 @contextlib.contextmanager
@@ -137,6 +143,38 @@ def test_no_report_is_complete_beside_a_worker_that_is_not_recorded(shared_clust
         dask.run_program("lookups")
         shared_cluster.wait_for_report("mixed", lambda report: report["window"] >= first + 3)
         assert not any(report["complete"] for report in shared_cluster.reports("mixed", first))
+        shared_cluster.wait_for_report("mixed", lambda one: {0, 999} <= {each["worker"] for each in one["missing"]})
+
+        dask.ask(f"client.run_on_scheduler(exec, {BUSY_LOOP!r})")
+        last = int(time.time())
+        shared_cluster.wait_for_report("mixed", lambda report: report["window"] >= last)
+        assert not any(report["complete"] for report in shared_cluster.reports("mixed", first))
+
+        dask.ask("client.retire_workers(names=['without'])")
+        shared_cluster.wait_for_report("mixed", lambda report: report["window"] > last and report["complete"])
+
+
+def test_a_server_whose_adapter_has_failed_is_listed_while_it_runs(shared_cluster: Cluster, tmp_path: Path) -> None:
+    """The workers that it abandons are listed only for a minute."""
+    with dask_with(shared_cluster.environment | {"HOLDUP_JOB": "failed"}, tmp_path) as dask:
+        dask.start_scheduler()
+        dask.add_worker("worker")
+        dask.wait_for_workers(1)
+        shared_cluster.wait_for_report("failed", lambda report: report["complete"] and len(report["workers"]) > 1)
+        dask.ask("client.run(exec, 'import holdup.dask._hooks as hooks; hooks.guard.stay_out(\"a test\")')")
+        later = time.time() + 2
+        report = shared_cluster.wait_for_report("failed", lambda report: report["window"] > later)
+        assert {"worker": 1999, "reason": "dropped"} in report["missing"]
+
+
+def test_the_workers_take_the_run_that_the_scheduler_is_given(shared_cluster: Cluster, tmp_path: Path) -> None:
+    with dask_with(shared_cluster.environment | {"HOLDUP_JOB": "named"}, tmp_path) as dask:
+        dask.start_scheduler(HOLDUP_RUN="deploy-17")
+        dask.add_worker("worker")
+        dask.wait_for_workers(1)
+        shared_cluster.wait_for_report(
+            "named", lambda report: report["complete"] and {0, 1000} <= {row["worker"] for row in report["workers"]}
+        )
 
 
 @pytest.mark.parametrize(

@@ -1,5 +1,6 @@
 """The adapter in real torchrun jobs. The first run installs PyTorch."""
 
+import contextlib
 import json
 import os
 import signal
@@ -12,7 +13,7 @@ import pytest
 from conda_forge import conda
 from endings import HOLDUP_RUN
 from local_cluster import ROOT, Cluster, Json, free_ports
-from local_torch import ADAPTER, TRAIN, Torchrun, all_events, on_loopback, python, recording
+from local_torch import ADAPTER, SETTINGS, TRAIN, Torchrun, all_events, on_loopback, python, recording
 from on_and_off import SECRET, assert_fails_alike, assert_keeps_no_secret
 
 pytestmark = pytest.mark.xdist_group("torch")
@@ -160,6 +161,30 @@ def test_a_restart_is_a_new_generation_and_sigterm_is_no_crash(shared_cluster: C
             "restarts", lambda report: report["generation"] != first["generation"] and report["complete"], START_S
         )
     shared_cluster.wait_for_report("restarts", lambda report: any(each.get("terminated") for each in report["missing"]))
+
+
+def test_a_rank_that_survives_and_one_that_replaces_another_are_one_launch(shared_cluster: Cluster) -> None:
+    first, second = free_ports(1), free_ports(1)
+    environment = {**os.environ, **SETTINGS, **recording("regroups", shared_cluster.address)}
+
+    def start(ranks: contextlib.ExitStack, rank: int, *ports: int) -> subprocess.Popen[bytes]:
+        command = [python(), *ADAPTER, ROOT / "tests/data/torch/regrouping.py", rank, *ports]
+        process = subprocess.Popen(list(map(str, command)), env=environment)
+        ranks.callback(process.wait)
+        ranks.callback(process.kill)
+        return process
+
+    def has(report: Json, *ranks: subprocess.Popen[bytes]) -> bool:
+        working = [row.get("process", "") for row in report["workers"] if row["events"]]
+        return bool(report["complete"] and all(any(str(rank.pid) in each for each in working) for rank in ranks))
+
+    with contextlib.ExitStack() as ranks:
+        survivor, victim = start(ranks, 0, first, second), start(ranks, 1, first)
+        shared_cluster.wait_for_report("regroups", lambda report: has(report, survivor, victim), START_S)
+        victim.kill()
+        victim.wait()
+        replacement = start(ranks, 1, second)
+        shared_cluster.wait_for_report("regroups", lambda report: has(report, survivor, replacement), START_S)
 
 
 @pytest.mark.parametrize("name, ending", [("raises", "1 / 0"), ("exits", "sys.exit(3)")])

@@ -23,6 +23,7 @@ class Guard:
 
     def __init__(self, engine: str) -> None:
         self.is_out = False
+        self.after_going_out: list[Callable[[], None]] = []
         self._engine = engine
         self._jobs: list[Job] = []
         self._said: set[str] = set()
@@ -64,6 +65,9 @@ class Guard:
         for job in self._jobs:
             for worker in list(job._workers):
                 worker.abandon()
+        for tell in list(self.after_going_out):
+            with contextlib.suppress(Exception):
+                tell()
 
     def hook(self, function: _Hook) -> _Hook:
         """Decorates a function that the engine calls. Once the adapter is out, it does nothing and returns None."""

@@ -12,12 +12,13 @@ import os
 import threading
 from collections.abc import Callable
 
-from holdup import NO_OP, Job, Operator
+from holdup import NO_OP, Job, Operator, Worker
 from holdup._collector import watch_collections
 from holdup.dask._hooks import guard
 
 SCHEDULER = 0
-NUMBERS_PER_WORKER = 1000  # the first is a Dask worker's event loop, and the rest are for its threads
+NUMBERS_PER_WORKER = 1000  # the first is a Dask worker's event loop, and the next are for its threads
+STAND_IN = NUMBERS_PER_WORKER - 1  # the last stands for work that is not recorded
 TASK_CHANNEL, FIRST_CALL_CHANNEL = 0, 1
 CHORES = "event loop"  # its many brief duties, whose lengths say more of the wait for a core than of which they are
 _TELLING_EVERY_S = 0.25
@@ -40,6 +41,8 @@ class EventLoop:
         self.worker.set_thread(threading.get_native_id())
         self.worker.wait()
         self._stop_watching_collections = watch_collections(job)
+        self._stand_in: Worker | None = None
+        guard.after_going_out.append(self._tell_of_going_out)
 
     def begin(self, activity: str = CHORES) -> Operator:
         op = self.op(activity)
@@ -68,6 +71,22 @@ class EventLoop:
         """What it waits for from its next wait on."""
         self._awaited = self.op(system) if system else NO_OP
 
+    def begin_gap(self, name: str) -> None:
+        """Every report is partial from now, as a worker of this name loses events and records no others."""
+        if not self._stand_in:
+            self._stand_in = self.job.worker(self.number + STAND_IN, name, self.process)
+            self._stand_in.lost(1)
+
+    def end_gap(self) -> None:
+        if self._stand_in:
+            self._stand_in.end()
+            self._stand_in = None
+
+    def _tell_of_going_out(self) -> None:
+        """The server runs on, and its abandoned workers are listed only for a minute."""
+        self._stand_in = None
+        self.begin_gap("work since the adapter failed")
+
     @guard.hook
     def keep_telling(self, tell: Callable[[], None]) -> None:
         """Calls it a few times a window, until the job is closed."""
@@ -76,5 +95,7 @@ class EventLoop:
             asyncio.get_running_loop().call_later(_TELLING_EVERY_S, self.keep_telling, tell)
 
     def close(self) -> None:
+        if self._tell_of_going_out in guard.after_going_out:
+            guard.after_going_out.remove(self._tell_of_going_out)
         self._stop_watching_collections()
         self.job.close()

@@ -37,7 +37,9 @@ class SchedulerRecorder:
         self._numbers: dict[str, int] = {}  # of the members
         self._joined = 0
         self._labels = Labels(scheduler.tasks)
-        self._job = open_job(self._name, scheduler.id, self._program)
+        self._unrecorded: set[str] = set()  # the addresses of the others
+        self._run = os.environ.get("HOLDUP_RUN") or scheduler.id  # the library would put the variable first
+        self._job = open_job(self._name, self._run, self._program)
         if self._job:
             self._loop = EventLoop(self._job, SCHEDULER, "scheduler", "dask-scheduler")
             self._job.coordinate()
@@ -66,9 +68,8 @@ class SchedulerRecorder:
     def _tell_backlog(self) -> None:
         groups = self._scheduler.task_groups.values()
         self._loop.worker.backlog(sum(group.states[state] for group in groups for state in _UNFINISHED))
-        # A vouch for such a worker would have it accused of silence, so its events count as the scheduler's losses.
-        if unrecorded := sum(not _is_recorded(worker) for worker in self._scheduler.workers.values()):
-            self._loop.worker.lost(unrecorded)
+        if self._unrecorded:  # its waits for them must not read as a stall
+            self._loop.worker.lost(len(self._unrecorded))
         self._tell_of_unrecorded_tasks()
 
     def _tell_of_unrecorded_tasks(self) -> None:
@@ -83,12 +84,15 @@ class SchedulerRecorder:
     def _add_worker(self, worker: str, **_: object) -> None:
         if not _is_recorded(self._scheduler.workers[worker]):
             guard.say("some Dask workers are not recorded: give them --preload holdup.dask, of the scheduler's version")
+            # A vouch would have it accused of silence, and every window would wait for it.
+            self._unrecorded.add(worker)
+            self._loop.begin_gap("unrecorded Dask workers")
             return
         number = (self._joined % _BLOCKS + 1) * NUMBERS_PER_WORKER
         self._joined += 1
         self._loop.job.vouch(number, NUMBERS_PER_WORKER)
         send = self._scheduler.worker_send
-        launch = {"job": self._name, "run": self._scheduler.id, "program": self._program}
+        launch = {"job": self._name, "run": self._run, "program": self._program}
         send(worker, {"op": WELCOME, "number": number, **launch})
         send(worker, {"op": PEERS, "numbers": dict(self._numbers)})
         self._tell_members(worker, number)
@@ -104,6 +108,9 @@ class SchedulerRecorder:
 
     @guard.hook
     def _remove_worker(self, worker: str, **_: object) -> None:
+        self._unrecorded.discard(worker)
+        if not self._unrecorded:
+            self._loop.end_gap()
         if member := self._members.pop(worker, None):
             self._loop.job.dismiss(self._numbers.pop(worker), lost=not member.is_leaving)
             self._tell_members(worker, None)

@@ -16,7 +16,7 @@ from typing import Any
 
 from holdup import NO_OP, Operator, Worker
 from holdup._stacks import Stack, is_own, stacks_of
-from holdup.dask._event_loop import NUMBERS_PER_WORKER, TASK_CHANNEL, EventLoop
+from holdup.dask._event_loop import STAND_IN, TASK_CHANNEL, EventLoop
 from holdup.dask._growth import Growth
 from holdup.dask._labels import Label
 from holdup.dask._names import Names
@@ -46,7 +46,7 @@ class Threads:
     def __init__(self, loop: EventLoop, name: str) -> None:
         self._loop, self._name = loop, name
         self._threads: dict[threading.Thread, Thread] = {}
-        self._free = list(range(NUMBERS_PER_WORKER - 1, 0, -1))
+        self._free = list(range(STAND_IN - 1, 0, -1))
         self._finished: dict[Hashable, Thread] = {}  # by task, until the event loop hears of it
         self._handovers = itertools.count()
         self._names = Names()

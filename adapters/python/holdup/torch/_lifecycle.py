@@ -28,7 +28,7 @@ class Lifecycle:
         self._name, self._program = name, program
         self._process = os.getpid()
         self._job: Job | None = None
-        self._size = 0
+        self._size, self._run = 0, ""
         self._watcher: Watcher | None = None
         self._stop_watching_collections: Callable[[], None] = lambda: None
         self._inherited: list[object] = []
@@ -51,11 +51,13 @@ class Lifecycle:
             self._begin(group.rank(), group.size())
 
     def _begin(self, number: int, size: int) -> None:
-        if size != self._size:
+        proposal = self._run if size == self._size else os.urandom(8).hex()
+        run = os.environ.get("HOLDUP_RUN") or _agree_on_run(size, proposal)
+        if (size, run) != (self._size, self._run):
             if self._job:
                 self._job.close(flush_s=0)
-            self._size = size
-            self._job = self._rank.guard.open(self._name, size, run=_agree_on_run(size), program=self._program)
+            self._size, self._run = size, run
+            self._job = self._rank.guard.open(self._name, size, run=run, program=self._program)
         if not self._job:
             return
         worker = self._job.worker(number, f"rank {number}")
@@ -85,12 +87,12 @@ class Lifecycle:
             self._rank.guard.stay_out("this process never had a process group")
 
 
-def _agree_on_run(size: int) -> str:
-    """The first rank to ask chooses it, and nobody waits for another.
+def _agree_on_run(size: int, proposal: str) -> str:
+    """The first rank to ask chooses it, and nobody waits for another. Each group asks, as some ranks may be new.
 
     torchrun's own id is "none" by default. Its store may outlive a restart, and each of its agents counts restarts for
     itself, so the count tells launches apart only if there is one agent.
     """
     restarts = os.environ.get("TORCHELASTIC_RESTART_COUNT") if os.environ.get("GROUP_WORLD_SIZE") == "1" else ""
     store = dist.distributed_c10d._get_default_store()
-    return bytes(store.compare_set(f"holdup/run/{size}/{restarts}", "", os.urandom(8).hex())).decode()
+    return bytes(store.compare_set(f"holdup/run/{size}/{restarts}", "", proposal)).decode()
