@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <span>
+
 #include "api/words.hpp"
 #include "cli/cluster.hpp"
 #include "cli/terminal.hpp"
@@ -8,6 +10,7 @@ namespace holdup::cli::dismiss_command {
 namespace {
 
 constexpr std::chrono::seconds kOrderPatience{15};
+constexpr std::size_t kWorkersInAnOrder = 128;  // a request has room for them beside a long name
 
 struct Options {
   ClusterOptions cluster;
@@ -23,15 +26,19 @@ int run(const Options& options) {
   for (const Json& each : report.at("missing")) {
     if (each.at("reason") == "silent" || each.value("replaced", false)) missing.push_back(each.at("worker"));
   }
-  if (missing.empty()) throw Error(fmt::format("the latest report of '{}' lists no worker as silent", job));
+  if (missing.empty()) throw Error(fmt::format("the latest report of '{}' lists no worker as silent", printable(job)));
   for (const WorkerId worker : options.workers) {
     if (std::ranges::count(missing, worker) == 0)
-      throw Error(fmt::format("the latest report of '{}' does not list worker {} as silent", job, worker));
+      throw Error(fmt::format("the latest report of '{}' does not list worker {} as silent", printable(job), worker));
   }
   const std::vector<WorkerId>& workers = options.workers.empty() ? missing : options.workers;
-  const Json order{{"order", "dismiss"}, {"job", job}, {"workers", workers}};
   std::string answer;
-  cluster.with_peer([&](const api::Client& peer) { answer = peer.post("/api/v1/orders", order, kOrderPatience); });
+  for (std::span rest(workers); !rest.empty();) {
+    const std::span some = rest.first(std::min(rest.size(), kWorkersInAnOrder));
+    const Json order{{"order", "dismiss"}, {"job", job}, {"workers", std::vector(some.begin(), some.end())}};
+    cluster.with_peer([&](const api::Client& peer) { answer = peer.post("/api/v1/orders", order, kOrderPatience); });
+    rest = rest.subspan(some.size());
+  }
   print(
       fmt::format("Dismissed: {}.\n{}\n", fmt::join(workers, ", "), printable(Json::parse(answer).value("done", ""))));
   return 0;

@@ -12,8 +12,8 @@ BINDING = {"PYTHONPATH": str(ROOT / "adapters/python"), "HOLDUP_LIBRARY": str(BI
 
 
 class Process:
-    def __init__(self, cluster: Cluster, workers: int, run: str, seeds: str) -> None:
-        command = [sys.executable, str(Path(__file__).with_name("steered_job.py")), "job", str(workers), run]
+    def __init__(self, cluster: Cluster, workers: int, run: str, seeds: str, job: str = "job") -> None:
+        command = [sys.executable, str(Path(__file__).with_name("steered_job.py")), job, str(workers), run]
         environment = cluster.environment | BINDING | {"HOLDUP_CLUSTER": seeds}
         self.child = subprocess.Popen(command, env=environment, stdin=subprocess.PIPE, bufsize=0)
 
@@ -30,11 +30,11 @@ Start = Callable[..., Process]
 
 
 @contextlib.contextmanager
-def starter(cluster: Cluster) -> Iterator[Start]:
+def starter(cluster: Cluster, job: str = "job") -> Iterator[Start]:
     started: list[Process] = []
 
     def one(workers: int = 2, run: str = "r", seeds: str = cluster.address) -> Process:
-        started.append(Process(cluster, workers, run, seeds))
+        started.append(Process(cluster, workers, run, seeds, job))
         return started[-1]
 
     yield one

@@ -90,6 +90,20 @@ def test_an_operator_dismisses_a_process_that_nobody_else_knows_to_have_gone(clu
     cluster.wait_for_report("job", lambda report: report.get("missed") == [7, 8])
 
 
+def test_many_workers_are_dismissed_at_once_and_the_name_stays_text(cluster: Cluster) -> None:
+    name, workers = "job\x1b[2J", range(LAST - 600, LAST)
+    with starter(cluster, name) as start:
+        start(0).do("open 0")
+        paused = start(0).do(*(f"open {worker}" for worker in workers))
+        cluster.wait_for_report(name, lambda report: report["complete"] and len(working(report)) > len(workers))
+        assert "job\\x1b[2J" in cluster.run("dismiss", "--job", name).stderr
+        paused.child.send_signal(signal.SIGSTOP)
+        cluster.wait_for_report(name, lambda report: working(report) == [0] and len(report["missing"]) == len(workers))
+        dismissed = cluster.run("dismiss", "--job", name)
+        assert dismissed.returncode == 0 and "\x1b" not in dismissed.stdout, dismissed.stderr
+        cluster.wait_for_report(name, lambda report: report["complete"] and working(report) == [0])
+
+
 def test_a_successor_adopts_the_processes_that_it_takes_over(cluster: Cluster, start: Start) -> None:
     driver = start(0).do("open 0", "coordinate 0")
     scale_up(start, driver, 10)
