@@ -1,6 +1,8 @@
 // Workers that have no events, though the others' events show that they run.
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "analysis/script.hpp"
 
 namespace holdup::analysis {
@@ -63,6 +65,104 @@ TEST_P(Unrecorded, AMessageThatWasNotSentBeforeTheEndListsItsSender) {
 TEST_P(Unrecorded, AWorkerThatKeepsSendingIsListedBetweenItsMessages) {
   const Script script = after_an_end(1, {ms(300), ms(1500), ms(4500), ms(7500)});
   EXPECT_THAT(windows_listing(reports_after_goodbye(script, 9, 0, GetParam()), 1), ElementsAre(1, 4, 5, 6, 7, 8));
+}
+
+// Worker 1 sends 50 messages a second to worker 0, and has some trouble in window 3. It ends in window 12. From window
+// 14 on, a successor that is not recorded sends one message a second.
+class OldCount : public Unrecorded {
+ protected:
+  static constexpr Nanos kTrouble = ms(3500), kEnd = ms(12'995);
+  static constexpr int kWindows = 30;
+
+  // With `lost`, messages in the half second before the trouble are never received.
+  void exchange(Nanos transit, bool lost = false) {
+    script.wait(0, 0);
+    script.run(1, 0, "make");
+    for (Nanos now = ms(10); now < kEnd; now += ms(20)) {
+      const bool is_lost = lost && now > kTrouble - ms(500) && now < kTrouble;
+      script.run(1, now, "make");
+      send(now, is_lost ? -1 : now + transit);
+    }
+    script.add(1, kEnd, Kind::end);
+  }
+  void send(Nanos sent, Nanos received) {
+    script.message(1, sent, 0, received);
+    if (received < 0) return;
+    script.run(0, received, "use");
+    script.wait(0, received + ms(1));
+  }
+  void succeed(int from = 14) {
+    for (int window = from; window < kWindows; ++window) send(-1, ms(window * 1000 + 500));
+  }
+  void drop(WorkerId worker, Nanos time) { script.add(worker, time, Kind::lost, 0, 500'000); }
+  std::vector<int> listings() const {
+    return windows_listing(reports_after_goodbye(script, kWindows, kEnd / kWindowLength, GetParam()), 1);
+  }
+  static std::vector<int> from(int window) {
+    const auto windows = std::views::iota(window, kWindows);
+    return {windows.begin(), windows.end()};
+  }
+
+  Script script{2};
+};
+INSTANTIATE_TEST_SUITE_P(DeclaredAndElastic, OldCount, testing::Bool());
+
+TEST_P(OldCount, OfTheSendersDropsExcusesNoSuccessor) {
+  exchange(ms(1));
+  succeed();
+  drop(1, kTrouble);
+  EXPECT_EQ(listings(), from(14));
+}
+
+TEST_P(OldCount, NorIfTheDropsCameJustBeforeItsEnd) {
+  exchange(ms(1));
+  succeed();
+  drop(1, ms(11'500));
+  EXPECT_EQ(listings(), from(14));
+}
+
+TEST_P(OldCount, NorIfItsMessagesHaveAlwaysQueued) {
+  exchange(ms(2000));
+  succeed(16);
+  drop(1, kTrouble);
+  EXPECT_THAT(listings(), testing::IsSupersetOf(from(16)));
+}
+
+TEST_P(OldCount, NorDoTheReceiversDrops) {
+  exchange(ms(1));
+  for (int i = 0; i < 1000; ++i) send(ms(11'500), -1);
+  succeed();
+  drop(0, ms(11'500));
+  EXPECT_EQ(listings(), from(14));
+}
+
+TEST_P(OldCount, NorDoMessagesThatWereLost) {
+  exchange(ms(1), true);
+  succeed();
+  EXPECT_EQ(listings(), from(14));
+}
+
+TEST_P(OldCount, NorThoseOfALinkThatTakesLongerThanASlice) {
+  exchange(ms(150), true);
+  succeed();
+  EXPECT_EQ(listings(), from(14));
+}
+
+TEST_P(OldCount, StillExcusesWhatWasOnItsWayAfterDrops) {
+  exchange(ms(150));
+  drop(1, kTrouble);
+  EXPECT_THAT(listings(), IsEmpty());
+}
+
+TEST_P(OldCount, AndALastingBacklog) {
+  exchange(ms(4000));
+  EXPECT_THAT(listings(), IsEmpty());
+}
+
+TEST_P(Unrecorded, MessagesThatNobodyHasTakenForAMinuteExcuseNoSuccessor) {
+  Script script = after_an_end(1, {ms(300), ms(70'500)});
+  for (int i = 0; i < 10; ++i) script.message(1, ms(400), 0, -1);
+  EXPECT_THAT(windows_listing(reports_after_goodbye(script, 72, 0, GetParam()), 1), ElementsAre(70));
 }
 
 // In each step, three workers wait for a message from worker 1. It records for three seconds, and later slows down.

@@ -14,7 +14,7 @@ void for_each_roll_field(auto visit) {
   std::apply([&](auto... fields) { (visit(column++, fields), ...); },
              std::tuple(&Member::life, &Member::incarnations, &Member::silent_slices, &Member::heard_in_silence,
                         &Member::crew, &Member::left_over, &Member::in_flight, &Member::unseen_for,
-                        &Member::ran_unrecorded, &Member::written_off));
+                        &Member::ran_unrecorded, &Member::written_off, &Member::unclaimed, &Member::unclaimed_for));
 }
 
 // Each value, and then how often it repeats.

@@ -1,6 +1,7 @@
 #include "analysis/window/members.hpp"
 
 #include "analysis/window/crews.hpp"
+#include "analysis/window/message_count.hpp"
 
 namespace holdup::analysis {
 namespace {
@@ -70,32 +71,6 @@ void let_leave(const Observation& seen, WorkerId id, Member& member) {
   member.heard_in_silence = heard;
 }
 
-// A worker with no events has run all the same if more messages come from it than it sent. Those that it did send show
-// nothing, however late they are. If that happens twice, it is also listed between its messages.
-void count_messages(const Observation& seen, WorkerId id, bool all_received, bool was_alive, Member& member) {
-  const WorkerFacts& worker = seen.workers[id];
-  const std::int64_t sent = worker.total(&WorkerSummary::sent), heard = worker.total(&WorkerSummary::heard);
-  const bool has_events = worker.ever(&WorkerSummary::born);
-  member.unseen_for = has_events || heard > 0 ? 0 : std::min(member.unseen_for + 1, kMissedWindows);
-  if (has_events || member.unseen_for == kMissedWindows || seen.is_among(seen.spec.expired, id))
-    member.ran_unrecorded = 0;
-  const std::int64_t left = member.in_flight + sent - heard;
-  // What was sent to a worker with gaps may have been received in them.
-  member.in_flight = std::clamp<std::int64_t>(left, 0, all_received ? kMaxAmount : std::max(member.in_flight, sent));
-  // A life that is heard more than it has sent was sending before it was recorded.
-  const bool began_unseen = !was_alive && ((worker.slices.front().born && !worker.slices.front().opened_unborn) ||
-                                           (left < 0 && member.is_alive()));
-  if (!member.is_whole() || member.written_off > 0 || seen.spec.shed > 0 || began_unseen) {
-    const std::int64_t unrecorded = std::max(sent, member.usual_sent / kOne) + 1;
-    member.in_flight = std::max(member.in_flight, unrecorded + worker.total(&WorkerSummary::lost_events));
-    return;
-  }
-  const auto is_only_heard = [](const WorkerSummary& slice) { return !slice.born && slice.heard > 0; };
-  const bool shows = left < 0 && !member.is_alive() && std::ranges::any_of(worker.slices, is_only_heard);
-  member.ran_unrecorded = std::min(member.ran_unrecorded + (shows ? 1 : 0), 2);
-  if (shows || member.ran_unrecorded == 2) member.absence = Member::Absence::silent;
-}
-
 // Silence belongs to the process that fell silent, and not to one that has since taken its place.
 const segment::Names& names_of(const WorkerFacts& worker, const Member& member, bool was_alive) {
   const segment::Names none;
@@ -156,17 +131,14 @@ bool is_stranger(const Observation& seen, WorkerId id, const Member& member) {
 }
 
 std::vector<Member> update_members(const Observation& seen, std::vector<Member> members) {
-  const auto lacks_receives = [](const WorkerFacts& worker) {
-    return !worker.is_whole() && worker.total(&WorkerSummary::addressed) > 0;
-  };
-  const bool all_received = std::ranges::none_of(seen.workers, lacks_receives);
+  const Receivers receivers = receivers_in(seen, members);
   for (WorkerId id = 0; id < seen.workers.size(); ++id) {
     const WorkerFacts& worker = seen.workers[id];
     Member& member = members[id];
     const bool was_alive = member.is_alive();
     call_roll(seen, id, member);
     if (seen.spec.is_elastic()) let_leave(seen, id, member);
-    count_messages(seen, id, all_received, was_alive, member);
+    count_messages(seen, id, receivers, was_alive, member);
     // The others take over its part of the work, so the job's rates must not make up for it. A collective may miss it.
     if (seen.spec.is_elastic() && !was_alive && !member.is_alive())
       static_cast<Habits&>(member) = {.entries = member.entries, .groups = member.groups};

@@ -23,8 +23,10 @@ struct Member : Habits {
   int unseen_for = 0;          // windows since it had events or was heard from, up to kMissedWindows
   int ran_unrecorded = 0;      // in how many windows, up to two, as the others' events show
   Ratio overtime = 0;          // in windows, as judge/measures/overtime.hpp explains
+  std::int64_t unclaimed = 0;  // so many of `in_flight` have shown no sign of being on their way
+  int unclaimed_for = 0;       // in so many windows
   MSGPACK_DEFINE(MSGPACK_BASE(Habits), incarnations, silent_slices, heard_in_silence, crew, left_over, earlier_cost,
-                 in_flight, unseen_for, ran_unrecorded, overtime)
+                 in_flight, unseen_for, ran_unrecorded, overtime, unclaimed, unclaimed_for)
 
   Life life = Life::unborn;  // at the window's end
   int written_off = 0;       // windows for which reports have listed it as silent, if the judge takes it to have left
