@@ -19,7 +19,7 @@ struct Ballot {
   int votes = 0, answers = 0, given_up = 0;
 
   bool carried() const { return votes >= quorum || answers == holders; }
-  bool carried_by_order() const { return answers + given_up == holders; }
+  bool is_decided() const { return carried() || answers + given_up == holders; }
 };
 
 // Whether the holder knows of a segment of the part that it cannot read, and that no other has.
@@ -95,6 +95,13 @@ std::optional<std::vector<wire::Statement>> statements_in(const Replies& replies
 
 }  // namespace
 
+bool has_all_statements(const cluster::Context& context, const cluster::JobRecord& job, WindowId window,
+                        const wire::Span& span, const Replies& replies) {
+  return std::ranges::all_of(span.parts_of(job.stream, window), [&](const FencedPart& part) {
+    return part.slice != segment::envelope_slice(window) || ballot(context, job, span, part, replies).is_decided();
+  });
+}
+
 wire::Task<std::optional<Fenced>> fence(cluster::Context& context, cluster::Ref<cluster::JobRecord> job,
                                         WindowId window, cluster::Ref<wire::Span> span,
                                         std::set<wire::Address>& awaited, StepLog& steps) {
@@ -102,10 +109,8 @@ wire::Task<std::optional<Fenced>> fence(cluster::Context& context, cluster::Ref<
   const SliceId first = first_slice(window);
   const std::vector<FencedPart> parts = span->parts_of(stream, window);
   const auto decided = [&](const Replies& replies) {
-    return std::ranges::all_of(parts, [&](const FencedPart& part) {
-      const Ballot result = ballot(context, *job, *span, part, replies);
-      return result.carried() || result.carried_by_order();
-    });
+    return std::ranges::all_of(
+        parts, [&](const FencedPart& part) { return ballot(context, *job, *span, part, replies).is_decided(); });
   };
   std::set<wire::Address> holders = span->peers_of(stream, window);
   const cluster::ListSegments request{{}, stream, window, true, context.ledger().revision};

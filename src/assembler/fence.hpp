@@ -29,4 +29,9 @@ wire::Task<std::optional<Fenced>> fence(cluster::Context& context, cluster::Ref<
                                         WindowId window, cluster::Ref<wire::Span> span,
                                         std::set<wire::Address>& awaited, StepLog& steps);
 
+// Whether a fence with these replies would have the votes for the window's statements, so that none which was
+// acknowledged is out of view.
+bool has_all_statements(const cluster::Context& context, const cluster::JobRecord& job, WindowId window,
+                        const wire::Span& span, const cluster::Replies<cluster::ListSegments>& replies);
+
 }  // namespace holdup::assembler

@@ -79,6 +79,7 @@ std::string completeness(const Json& report) {
                                replaced.size() > 1 ? "s" : "", some_of(replaced)));
   }
   if (report.value("given_up", false)) gaps.emplace_back("storage was given up");
+  if (gaps.empty()) gaps.emplace_back("a peer that is away may know of other workers");
   return fmt::format("PARTIAL: {}{}", fmt::join(gaps, "; "), missed);
 }
 
@@ -253,6 +254,10 @@ std::string render_verdict(const Terminal& terminal, const Json& report, const s
       terminal.paragraph(Style::dim, fmt::format("{} at {}{}{}", text(report, "job"), api::utc(report.at("window")),
                                                  optional(" (", when, ")"), lasted));
   result += terminal.paragraph(lacks_nothing(report) ? Style::dim : Style::warning, completeness(report));
+  const auto stays_listed = [](const Json& each) { return each.contains("replaced") || each.at("reason") == "silent"; };
+  if (is_present && std::ranges::any_of(report.at("missing"), stays_listed)) {
+    result += terminal.paragraph(Style::dim, "If a process has gone for good, `holdup dismiss` ends its listing.");
+  }
   if (report.value("early", false)) {
     result += terminal.paragraph(Style::warning, "EARLY: this second's report is still waiting, and may say otherwise");
   }

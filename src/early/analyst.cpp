@@ -64,7 +64,8 @@ wire::Task<std::optional<Result>> inquire(cluster::Context& context, wire::Memor
   auto write = [inquiry, manifest, setting = std::move(setting)] {
     Result result{inquiry->report(setting.previous())};
     result.looks_harmed = looks_harmed(result.report);
-    result.answer = analysis::early_answer(result.report, manifest->spec, setting.stands_alone);
+    result.answer =
+        analysis::early_answer(result.report, manifest->spec, setting.stands_alone, setting.may_lack_members);
     if (setting.on_answer && !result.answer.empty()) setting.on_answer(result.answer);
     return result;
   };

@@ -20,6 +20,7 @@ struct Result {
 struct Setting {
   std::function<std::string()> previous;                     // gives the report before the window
   bool stands_alone = false;                                 // as in analysis::early_answer
+  bool may_lack_members = false;                             // likewise
   std::function<void(const std::string& answer)> on_answer;  // may be null
 };
 

@@ -6,6 +6,7 @@
 
 #include "analysis/report/early_answer.hpp"
 #include "assembler/backlog.hpp"
+#include "assembler/fence.hpp"
 #include "base/assert.hpp"
 #include "cluster/inability.hpp"
 #include "early/ask_around.hpp"
@@ -44,16 +45,25 @@ bool has_queue(const cluster::Job& job) {
   return std::distance(job.manifests.upper_bound(job.head), job.manifests.end()) >= kQueueOfReports;
 }
 
-// Those of the window's slices, and those that may have the statements of the undecided windows before it.
-std::set<wire::Address> holders_through(const cluster::LedgerState& ledger, const cluster::JobRecord& job,
-                                        const wire::Span& last, WindowId window) {
-  std::set<wire::Address> holders = last.peers_of(job.stream, window);
-  for (auto span = ledger.span_from(job.next); span && span->first < window; span = ledger.span_from(span->last + 1)) {
-    for (WindowId each = std::max(job.next, span->first); each <= std::min(span->last, window); ++each) {
-      for (const wire::Seat& seat : span->holders(job.stream, segment::envelope_slice(each))) holders.insert(seat.peer);
+// Up to that one, each with its span.
+using Undecided = std::vector<std::pair<WindowId, cluster::Ref<wire::Span>>>;
+Undecided undecided_through(const cluster::LedgerState& ledger, const cluster::JobRecord& job, WindowId window) {
+  Undecided all;
+  for (auto span = ledger.span_from(job.next); span && span->first <= window; span = ledger.span_from(span->last + 1)) {
+    for (WindowId each = std::max(job.next, span->first); each <= std::min(span->last, window); ++each)
+      all.emplace_back(each, span);
+  }
+  return all;
+}
+
+// Those that may have their statements.
+void add_holders(const Undecided& windows, StreamId stream, std::set<wire::Address>& holders) {
+  for (const auto& [window, span] : windows) {
+    for (wire::Shard shard = 0, end = span->shards(stream); shard < end; ++shard) {
+      for (const wire::Seat& seat : span->holders(stream, segment::envelope_slice(window), shard))
+        holders.insert(seat.peer);
     }
   }
-  return holders;
 }
 
 }  // namespace
@@ -160,8 +170,13 @@ wire::Task<std::optional<Draft>> Chain::look_at(WindowId window) {
   const WindowId next = known.record->next, first = std::max({next, leapt_to_, window - wire::kBacklogWindows});
   const cluster::ListSegments request{
       .stream = stream_, .window = window, .statements_from = next, .watermarks_from = first};
-  std::set<wire::Address> holders = holders_through(context_.ledger(), *known.record, *span, window);
+  const Undecided undecided = undecided_through(context_.ledger(), *known.record, window);
+  std::set<wire::Address> holders = span->peers_of(stream_, window);
+  add_holders(undecided, stream_, holders);
   Listings listings = co_await ask_around(context_, std::move(holders), request);
+  const bool has_every_hello = std::ranges::all_of(undecided, [&](const auto& each) {
+    return assembler::has_all_statements(context_, *known.record, each.first, *each.second, listings);
+  });
 
   Manifests earlier = manifests_before(window);
   auto make = [drafter = drafter_, name = name_, known, first, window, listings = std::move(listings),
@@ -171,7 +186,9 @@ wire::Task<std::optional<Draft>> Chain::look_at(WindowId window) {
   };
   Draft draft = co_await wire::offload(context_.loop, wire::Lane::analysis, std::move(make), stream_);
   analysis::WindowSpec& spec = draft.manifest.spec;
-  if (since_close(window) < usual_seal_of(known) && (!spec.late.empty() || !draft.reported)) co_return std::nullopt;
+  draft.may_lack_members = draft.has_vacancies && !has_every_hello;
+  const bool may_lack_any = !spec.late.empty() || draft.may_lack_members || !draft.reported;
+  if (since_close(window) < usual_seal_of(known) && may_lack_any) co_return std::nullopt;
   if (!draft.reported) co_return draft;
   if (draft.manifest.keys.empty()) co_return std::nullopt;
 
@@ -191,7 +208,7 @@ wire::Task<> Chain::look_past(WindowId window) {
   if (draft && draft->reported) overtaken_before_ = later;
 }
 
-wire::Task<bool> Chain::extend(cluster::Ref<cluster::Manifest> manifest) {
+wire::Task<bool> Chain::extend(cluster::Ref<cluster::Manifest> manifest, bool may_lack_members) {
   const WindowId window = manifest->spec.window;
   HOLDUP_ASSERT(window > through_ && window > job()->head);
   Manifests manifests = manifests_before(window);
@@ -199,7 +216,7 @@ wire::Task<bool> Chain::extend(cluster::Ref<cluster::Manifest> manifest) {
   const auto reported = job()->manifests.find(job()->head);
   const bool is_relaunched =
       reported != job()->manifests.end() && reported->second->spec.generation != manifest->spec.generation;
-  Setting setting{[own = report_] { return own; }, leads_ || is_relaunched};
+  Setting setting{[own = report_] { return own; }, leads_ || is_relaunched, may_lack_members};
   if (leads_ && on_present_) setting.on_answer = std::bind_front(on_present_, name_);
   if (report_.empty() && job()->head != 0) {
     const cluster::Bodies::Found head = co_await bodies_.find(job()->reports.at(job()->head));
@@ -247,7 +264,7 @@ wire::Task<bool> Chain::extend_through(Draft draft) {
   draft.manifest.spec.accepted = accepted_in > accepted_in_ && accepted_in <= window;
   const auto manifest = std::make_shared<cluster::Stored<cluster::Manifest>>();
   static_cast<cluster::Manifest&>(*manifest) = std::move(draft.manifest);
-  const bool extended = co_await extend(manifest);
+  const bool extended = co_await extend(manifest, draft.may_lack_members);
   if (extended && manifest->spec.accepted) accepted_in_ = accepted_in;
   co_return extended;
 }

@@ -74,7 +74,7 @@ class Chain {
   // Notes whether the newest window is worth analysing, if that is later than this one.
   wire::Task<> look_past(WindowId window);
   // Whether the chain has gone on through the manifest's window.
-  wire::Task<bool> extend(cluster::Ref<cluster::Manifest> manifest);
+  wire::Task<bool> extend(cluster::Ref<cluster::Manifest> manifest, bool may_lack_members = false);
   // Through those before this one that have been sealed.
   wire::Task<bool> extend_until(WindowId window);
   wire::Task<bool> extend_through(Draft draft);

@@ -97,7 +97,9 @@ Draft Drafter::draft(const std::string& name, const cluster::Job& job, WindowId 
   analysis::WindowSpec& spec = result.manifest.spec;
   spec.ordered_objectives = job.ordered_objectives;
   std::ranges::set_difference(spec.silent, listed, std::back_inserter(spec.late));
-  result.late_sources = sources_of(attendance.table.current(), spec.late);
+  const cluster::Run& run = attendance.table.current();
+  result.late_sources = sources_of(run, spec.late);
+  result.has_vacancies = run.launch.is_elastic() || run.running() < run.launch.workers;
   return result;
 }
 

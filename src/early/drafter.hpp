@@ -20,6 +20,8 @@ struct Draft {
   cluster::Manifest manifest;  // its spec says who is `late`, and nobody is `quiet` yet
   bool reported = false;       // as in assembler::Attendance
   std::map<wire::SourceId, std::vector<WorkerId>> late_sources;  // each with its late workers
+  bool has_vacancies = false;     // a process could join the launch: it is elastic, or a worker does not run
+  bool may_lack_members = false;  // and too few holders answered to show every hello that was acknowledged
 };
 
 class Drafter {

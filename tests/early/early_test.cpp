@@ -178,6 +178,57 @@ TEST_F(Early, AnElasticJobIsAnsweredBeforeItsFirstReport) {
   EXPECT_EQ(published("a"), 0);
 }
 
+// Two peers have the hello only on their disks, and the third is away.
+TEST_F(Early, NoAnswerIsCompleteWhileAnAcknowledgedHelloIsOnlyOnDisks) {
+  declared = 0;
+  fates[5].finishes = 0.9;
+  launch();
+  at(0.85);
+  cut_off(5);
+  fabric.set_dark("b", true);
+  for (const char* address : {"a", "c"}) restart_with_its_disk(address);
+  for (at(2); now() < 9; world.run_for(300 * kMillisecond)) {
+    const Json early = answer("c");
+    EXPECT_TRUE(early.is_null() || early["complete"] == false) << now();
+  }
+  EXPECT_EQ(published("c"), 0);
+  fabric.set_dark("b", false);
+  at(16);
+  EXPECT_EQ(Json::parse(reports(5).at(4))["missing"], Json::parse(R"([{"worker":5,"reason":"silent"}])"));
+}
+
+TEST_F(Early, AJobWithAllItsDeclaredWorkersIsAnsweredWithSuchHellosOutOfView) {
+  fates[2].slow_from = 6;
+  launch();
+  at(2.5);
+  fabric.set_dark("b", true);
+  restart_with_its_disk("a");
+  at(11);
+  EXPECT_EQ(answer("c")["verdict"]["worker"], 2);
+  EXPECT_LT(published("c"), first_window() + 3);
+}
+
+// Two peers have come back with empty disks, and the third is away.
+TEST_F(Early, NorWhileItMayBeOutOfView) {
+  declared = 0;
+  fates[5].finishes = 0.9;
+  fates[2].slow_from = 12;
+  launch();
+  at(0.85);
+  cut_off(5);
+  fabric.set_dark("b", true);
+  for (const char* address : {"a", "c"}) start(address);
+  at(2);
+  for (; now() < 11; world.run_for(300 * kMillisecond)) {
+    const Json early = answer("c");
+    EXPECT_TRUE(early.is_null() || early["verdict"]["kind"] != "none") << now();
+  }
+  at(17);
+  const Json early = answer("c");
+  EXPECT_EQ(early["verdict"]["worker"], 2);
+  EXPECT_EQ(early["complete"], false);
+}
+
 TEST_F(Early, AnotherPeerTakesOverTheChainOfOneThatIsLost) {
   fates[5].finishes = 0.5;
   fates[2].slow_from = 7;

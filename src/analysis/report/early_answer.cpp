@@ -90,7 +90,7 @@ void tell_only_that_it_runs(Tree& answer) {
 
 }  // namespace
 
-std::string early_answer(std::string_view report, const WindowSpec& spec, bool stands_alone) {
+std::string early_answer(std::string_view report, const WindowSpec& spec, bool stands_alone, bool may_lack_members) {
   Tree answer = Tree::parse(report);
   if (const Absences absences(answer, spec); absences.any()) {
     if (!absences.leave_standing(answer.at("verdict")) && !tell_only_of_silence(spec, answer)) {
@@ -100,6 +100,15 @@ std::string early_answer(std::string_view report, const WindowSpec& spec, bool s
     drop_unsafe_findings(absences, answer["verdict"]);
     answer["complete"] = false;
     answer["missing"] = absences.listed(answer["missing"], spec.late);
+  }
+  if (may_lack_members) {
+    answer["complete"] = false;
+    if (answer["verdict"]["kind"] == "none") {
+      withhold_verdict(
+          "No fault shows in the events that are here, but a peer that is away may know of another of the job's "
+          "processes.",
+          "Restart nothing in the job on this evidence. `holdup status` names the peer.", answer);
+    }
   }
   for (const char* field : {"state", "previous", "digest"}) answer.erase(field);
   answer["early"] = true;

@@ -14,7 +14,9 @@ constexpr bool are_too_many_absent(std::size_t absent, std::size_t workers) { re
 
 // `report` is the engine's, for that spec. The answer is marked as early, and has neither digests nor the judge's
 // state, so nothing can be chained on it. Empty if it may not be shown. But if it `stands_alone`, because the latest
-// report is of another launch or is long past, it is then shown with the verdict `unknown`.
-std::string early_answer(std::string_view report, const WindowSpec& spec, bool stands_alone = false);
+// report is of another launch or is long past, it is then shown with the verdict `unknown`. If the roster
+// `may_lack_members`, because peers that know of them are away, it is neither complete nor an all-clear.
+std::string early_answer(std::string_view report, const WindowSpec& spec, bool stands_alone = false,
+                         bool may_lack_members = false);
 
 }  // namespace holdup::analysis
