@@ -19,8 +19,25 @@ void forget_lives(Run& run) {
   std::erase_if(run.lives, [&](const auto& entry) { return !entry.second.is_lost() && !stated.contains(entry.first); });
 }
 
+// A coordinator that is not heard may have vouched for them, and will say so when it is.
+void remember_early_leavers(RollCall& call, std::size_t i) {
+  constexpr std::size_t kMost = 256;
+  Run& run = call.runs()[i];
+  const auto is_silent = [&](SourceId id) { return !call.showings.at(id).closed; };
+  if (run.coordinated ||
+      (std::ranges::none_of(std::views::keys(run.sources), is_silent) && !call.result.table.has_absent(run.launch)))
+    return run.left_unvouched.clear();
+  for (const auto& [id, known] : run.sources) {
+    const WorkerId worker = known.workers.front();
+    if (!is_silent(id) && call.showings.at(id).departs && !call.vouchings.at(i).covers(worker) &&
+        run.left_unvouched.size() < kMost)
+      run.left_unvouched[worker] = known.heard_until;
+  }
+}
+
 // Takes out the sources that have left, and puts the present run first.
 void tidy_table(RollCall& call) {
+  for (const auto& [i, vouching] : call.vouchings) remember_early_leavers(call, i);
   for (const auto& [id, showing] : call.showings) {
     if (showing.departs) call.note_exit(showing.run, call.source(id));
   }
@@ -42,6 +59,7 @@ void tidy_table(RollCall& call) {
     Run& run = call.runs()[i];
     vouching.store(run, i == call.analysed_run);
     for (auto& [first, vouched] : run.vouches) {
+      if (const auto by = call.stated_by.find({i, first}); by != call.stated_by.end()) vouched.stated_by = by->second;
       if (call.before.ordered_out.contains(first) && !std::exchange(vouched.answered, true)) call.expired.insert(first);
     }
     forget_lives(run);
@@ -52,6 +70,7 @@ void tidy_table(RollCall& call) {
     Run& run = call.runs()[i];
     if (!run.sources.empty() || call.result.table.has_absent(run.launch)) continue;
     run.vouches.clear();
+    run.left_unvouched.clear();
     run.untracked.reset();
     if (i >= kRunsRemembered) call.runs().erase(call.runs().begin() + static_cast<std::ptrdiff_t>(i));
   }
@@ -122,6 +141,7 @@ Attendance take(const cluster::SourceTable& table, const FencedWindow& fenced) {
   list_shed(call);
   stop_waiting(call);
   list_absent(call);
+  note_outlasted(call);
   count_generation(call);
   name_version(call);
   follow_orders(call);

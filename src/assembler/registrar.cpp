@@ -97,7 +97,7 @@ wire::Task<wire::Hello::Reply> Registrar::hello(wire::Hello request) {
   }
   if (!filing.statement.is_own()) {
     if (!context_.mirror.fresh()) co_return defer("the cluster is not ready");
-    if (!is_running(context_.ledger().job(filing.job))) co_return wire::Hello::Reply{.status = HelloStatus::filed};
+    if (!is_running(context_.ledger().job(filing.job))) co_return co_await note_stop(filing);
     co_return co_await file(filing);
   }
   if (is_full(context_.ledger().job(filing.job), filing.statement)) {
@@ -112,6 +112,25 @@ wire::Task<wire::Hello::Reply> Registrar::hello(wire::Hello request) {
   std::string reason = co_await open(filing);
   if (!reason.empty()) co_return defer(std::move(reason));
   co_return co_await file(filing);
+}
+
+wire::Task<wire::Hello::Reply> Registrar::note_stop(const Filing& filing) {
+  const wire::Statement& stop = filing.statement;
+  for (;;) {
+    const cluster::Job* job = context_.ledger().job(filing.job);
+    if (job == nullptr || stop.kind != wire::Statement::Kind::stop) break;
+    const auto has_it = [&](const cluster::Run& run) {
+      return run.sources.contains(stop.source) && run.sources.at(stop.source).died_by == 0;
+    };
+    if (std::ranges::none_of(job->table->absent, has_it)) break;
+    if (context_.loop.now() >= filing.deadline) co_return defer("the job's roster is being changed");
+    cluster::SourceTable table = *job->table;
+    std::ranges::find_if(table.absent, has_it)->sources.at(stop.source).died_by = stop.stopped_at;
+    const bool committed = co_await context_.mirror.commit(job->change(filing.job, *job->record, table));
+    if (committed) break;
+    co_await wire::sleep(context_.loop, kPutAgainAfter);
+  }
+  co_return wire::Hello::Reply{.status = HelloStatus::filed};
 }
 
 wire::Task<wire::Introduction::Reply> Registrar::note_refusal(wire::Introduction caller) {

@@ -28,6 +28,8 @@ class Registrar {
   };
 
   wire::Task<wire::Hello::Reply> hello(wire::Hello request);
+  // A job that has closed has no window for a launcher's word, but the process may still be on its roster.
+  wire::Task<wire::Hello::Reply> note_stop(const Filing& filing);
   wire::Task<wire::Introduction::Reply> note_refusal(wire::Introduction caller);
   // Why the cluster cannot take the source now; empty if it can.
   std::string obstacle(const Filing& filing) const;

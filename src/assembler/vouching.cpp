@@ -21,6 +21,13 @@ bool is_over(const Vouching::Entry& each) {
   return each.exited && (each.written_off || (!each.is_stated && !each.vouch.is_dismissed()));
 }
 
+// An adoption is for the process of another vouch for its block, unless that gave the block out after its dismissal.
+bool repeats(const wire::Vouch& adoption, const wire::Vouch& other) {
+  const bool is_reuse =
+      !other.adopted && adoption.has_left() && other.began >= adoption.until && other.began > adoption.began;
+  return adoption.adopted && !is_reuse;
+}
+
 }  // namespace
 
 Nanos listed_until(const wire::Vouch& dismissed) {
@@ -30,10 +37,15 @@ Nanos listed_until(const wire::Vouch& dismissed) {
 Vouched& learn(cluster::Vouches& known, const wire::Vouch& vouch, Nanos window_start) {
   const auto [first, last] = known.equal_range(vouch.first);
   const auto is_it = [&](const auto& entry) {
-    const wire::Vouch& other = entry.second.vouch;
-    return other.count == vouch.count && (other.serial == vouch.serial || other.adopted || vouch.adopted);
+    return entry.second.vouch.count == vouch.count && entry.second.vouch.serial == vouch.serial;
   };
-  const auto found = std::find_if(std::reverse_iterator(last), std::reverse_iterator(first), is_it);
+  const auto is_for_its_process = [&](const auto& entry) {
+    const wire::Vouch& other = entry.second.vouch;
+    return other.count == vouch.count && (repeats(vouch, other) || repeats(other, vouch));
+  };
+  auto found = std::find_if(std::reverse_iterator(last), std::reverse_iterator(first), is_it);
+  if (found.base() == first)
+    found = std::find_if(std::reverse_iterator(last), std::reverse_iterator(first), is_for_its_process);
   if (found.base() == first) {
     const bool is_past = vouch.has_left() && listed_until(vouch) < window_start;
     return known.emplace(vouch.first, Vouched{.vouch = vouch, .written_off = is_past})->second;
@@ -41,10 +53,12 @@ Vouched& learn(cluster::Vouches& known, const wire::Vouch& vouch, Nanos window_s
   Vouched& each = found->second;
   if (!vouch.released) each.superseded = each.outlived = false;
   const bool is_back = vouch.adopted && each.vouch.has_left() && !each.exited && vouch.began > each.vouch.until;
-  if (is_back) return each = {.vouch = vouch};
+  // A late watermark may state an adoption that is yet to come. The process is owed until then too.
+  if (is_back) return vouch.began < window_start + kWindowLength ? each = {.vouch = vouch} : each;
   if (each.vouch.has_left() || (vouch.is_dismissed() && vouch.until < each.vouch.began && each.vouch.adopted))
     return each;
-  if (vouch.serial != each.vouch.serial) {  // an adoption must not move the time from which the process is owed
+  each.written_off &= vouch.is_dismissed();  // only a release wrote it off, and it must be remembered while it stands
+  if (vouch.serial != each.vouch.serial) {   // an adoption must not move the time from which the process is owed
     std::tie(each.vouch.dismissal, each.vouch.until) = std::pair(vouch.dismissal, vouch.until);
     each.vouch.released = vouch.released;
   } else {
@@ -76,6 +90,10 @@ Vouching::Vouching(const cluster::Run& run, cluster::Vouches known, const cluste
   all_.reserve(known.size());
   for (const auto& [first, vouched] : known) {
     Entry& each = all_.emplace_back(Entry{vouched, !only_later.contains(&vouched), stated.contains(&vouched)});
+    if (all_.size() > 1) {
+      const Entry& last = all_[all_.size() - 2];
+      each.may_repeat = last.vouch.first == first && last.exited && !last.vouch.has_left();
+    }
     if (!is_over(each)) {
       if (furthest && end_of_block(all_[*furthest]) > first) each.is_contested = all_[*furthest].is_contested = true;
       if (!furthest || end_of_block(each) > end_of_block(all_[*furthest])) furthest = all_.size() - 1;
@@ -102,6 +120,13 @@ std::vector<std::size_t> Vouching::covering(WorkerId worker) const {
 
 void Vouching::set_unless_contested(WorkerId worker, bool Entry::*flag) {
   for (const std::size_t place : covering(worker)) all_[place].*flag |= !all_[place].is_contested;
+}
+
+void Vouching::note_early_leaver(WorkerId worker, Nanos ran_until) {
+  for (const std::size_t place : covering(worker)) {
+    Entry& each = all_[place];
+    if (!each.is_contested && !each.answered && each.vouch.began <= ran_until) each.answered = each.exited = true;
+  }
 }
 
 void Vouching::note_exit(WorkerId worker) {

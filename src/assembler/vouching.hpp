@@ -28,6 +28,7 @@ class Vouching {
     bool is_known = false;  // from this window or an earlier one, and not only in hindsight
     bool is_stated = false;
     bool is_contested = false;
+    bool may_repeat = false;    // an earlier vouch for its block, whose process has exited, was never dismissed
     bool starts_later = false;  // its process recorded nothing until after the window
   };
 
@@ -45,6 +46,8 @@ class Vouching {
   // Whether no later window lists it.
   bool ends(const cluster::Vouched& vouched) const;
 
+  // The process with this worker, which has left, answers a vouch that was made by the time it last ran.
+  void note_early_leaver(WorkerId worker, Nanos ran_until);
   // The process with this worker has exited, so its vouch need not outlast its dismissal.
   void note_exit(WorkerId worker);
   // Gives the run the vouches that it has to remember.

@@ -46,11 +46,12 @@ struct Source {
   bool superseded = false;        // while it was silent, its workers or its job were launched anew
   WindowId outlived_in = 0;       // in which a process began while no member of its launch was heard, or 0
   bool has_left = false;          // by a new launch of its job. It is kept in case its own launch was only cut off
+  bool outlasted = false;         // its launch has gone on without it, so its silence is not that of the whole launch
 
   bool is_long_silent() const { return silent_windows >= kLeaseWindows; }
   bool operator==(const Source&) const = default;
   MSGPACK_DEFINE(began, process, workers, heard_until, silent_windows, member, set_aside, version, resumes_with,
-                 unstated, whereabouts, died_by, should_run, lives_heard, superseded, outlived_in, has_left)
+                 unstated, whereabouts, died_by, should_run, lives_heard, superseded, outlived_in, has_left, outlasted)
 };
 
 struct LatestLife {
@@ -77,11 +78,12 @@ struct Vouched {
   bool exited = false;       // its process is known to have
   bool superseded = false;   // as a source is
   bool outlived = false;     // likewise
+  SourceId stated_by = 0;    // the coordinator that last stated it
   Unused unused;
 
   bool operator==(const Vouched&) const = default;
   MSGPACK_DEFINE(vouch, unused, answered, written_off, unused, unused, unused, unused, came_back, unused, unused,
-                 exited, superseded, outlived)
+                 exited, superseded, outlived, stated_by)
 };
 using Vouches = std::multimap<WorkerId, Vouched>;  // by the first worker of each
 
@@ -97,7 +99,11 @@ struct Run {
   std::optional<wire::Untracked> untracked;
   Unused unused;
   bool should_run = false;  // any of its sources should, or should have when one was last heard
+  Nanos began_anew = 0;     // when a source last began while no other was heard, unless one of those has come back
+  // A worker of each source that said goodbye while a coordinator may have been unheard, and when it was last alive.
+  std::map<WorkerId, Nanos> left_unvouched;
 
+  Nanos launched_at() const { return std::max(began, began_anew); }
   // It can no longer keep the process with this worker on its roster, so its reports stay partial until then.
   void lose_track(WorkerId worker, Nanos until = wire::Untracked::kForGood) {
     untracked = untracked.value_or(wire::Untracked{worker}).with({worker, 0, until});
@@ -112,7 +118,8 @@ struct Run {
     return std::ranges::any_of(lives, [](const auto& entry) { return entry.second.is_lost(); });
   }
   bool operator==(const Run&) const = default;
-  MSGPACK_DEFINE(launch, began, sources, lives, broken_at, vouches, coordinated, untracked, unused, should_run)
+  MSGPACK_DEFINE(launch, began, sources, lives, broken_at, vouches, coordinated, untracked, unused, should_run,
+                 began_anew, left_unvouched)
 };
 
 // One of a job's settings, and the process that gave it.

@@ -1,4 +1,5 @@
 // Who stays on a job's roster, and what takes a member off it.
+#include "analysis/open_bugs.hpp"
 #include "assembler/attendance_fixture.hpp"
 
 namespace holdup::assembler {
@@ -133,6 +134,67 @@ TEST_F(Roster, AndAVouchThatNobodyAnswers) {
   EXPECT_TRUE(is_complete(6));
 }
 
+TEST_F(Roster, AProcessIsOwedThoughALateWatermarkTellsOfItsDismissalAndAdoptionToCome) {
+  add({}, {{0}});
+  for (int window = 0; window < 9; ++window) {
+    tampers[window] = [](FencedWindow& fenced) {
+      fenced.statements.back().vouches = {
+          {20, 10, time_at(0), wire::Dismissal::lost, time_at(68), 1},
+          {.first = 20, .count = 10, .began = time_at(69), .serial = 2, .adopted = true}};
+    };
+  }
+  for (int window = 0; window < 9; ++window) EXPECT_THAT(at(window).spec.silent, ElementsAre(20)) << window;
+}
+
+TEST_F(Roster, TheDismissalOfAnAdoptedProcessDoesNotCoverItsBlocksNextUser) {
+  add({}, {{0}});
+  const wire::Vouch adoption{.first = 20,
+                             .count = 10,
+                             .began = time_at(1),
+                             .dismissal = wire::Dismissal::stopped,
+                             .until = time_at(3),
+                             .serial = 1,
+                             .adopted = true};
+  const wire::Vouch reuse{.first = 20, .count = 10, .began = time_at(5), .serial = 2};
+  tampers[0] = [&](FencedWindow& fenced) { fenced.statements.back().vouches = {reuse, adoption}; };
+  for (int window = 1; window <= 9; ++window)
+    tampers[window] = [&](FencedWindow& fenced) { fenced.statements.back().vouches = {reuse}; };
+  EXPECT_FALSE(is_complete(9));
+}
+
+// The coordinator is to close the job in window 6, and window 2 is sealed late enough to hear of that.
+TEST_F(Roster, AProcessThatHasLeftIsNotOwedAgainAfterAReleaseInHindsight) {
+  add({}, {{0}});
+  add({}, {{20, 0, 15}}, 15);
+  const wire::Vouch vouch{.first = 20, .count = 10, .began = time_at(0), .serial = 1};
+  wire::Vouch release = vouch;
+  release.dismissal = wire::Dismissal::stopped;
+  release.until = time_at(62);
+  release.released = true;
+  for (int window = 0; window < 6; ++window) {
+    tampers[window] = [=](FencedWindow& fenced) {
+      fenced.statements.front().vouches = {vouch};
+      if (window == 2) fenced.polled = {{.hindsight = {.vouches = {release}}}};
+    };
+  }
+  for (int window = 0; window < 6; ++window) EXPECT_TRUE(is_complete(window)) << window;
+}
+
+// The coordinator's watermarks are lost until window 3. It vouched for the block before the process began, or after it
+// had left.
+TEST_F(Roster, AProcessThatSaysGoodbyeBeforeItsVouchIsHeardAnswersOnlyAnEarlierVouch) {
+  lose(add({}, {{0}}), 1, 2);
+  add({}, {{20, 12, 25}}, 25);
+  add({}, {{30, 12, 25}}, 25);
+  for (int window = 3; window < 9; ++window) {
+    tampers[window] = [](FencedWindow& fenced) {
+      fenced.statements.front().vouches = {{20, 10, time_at(11)}, {30, 10, time_at(27)}};
+    };
+  }
+  for (int window = 3; window < 9; ++window) EXPECT_THAT(at(window).spec.silent, ElementsAre(30)) << window;
+  EXPECT_THAT(table.current().left_unvouched, IsEmpty());
+}
+
 TEST_F(Roster, AJobThatIsWhollyCutOffClosesAndForgetsNobody) {
   lose(add({}, {{0}}), 2, 100);
   lose(add({}, {{7}}), 2, 500);
@@ -152,6 +214,119 @@ TEST_F(Roster, NotIfOneOfTheOthersComesBack) {
   lose(add({}, {{8}}), 2, 30);
   add({}, {{0, 100}});
   EXPECT_THAT(at(300).spec.silent, ElementsAre(7));
+}
+
+TEST_F(Roster, NorIfTheJobHadGoneOnWithoutIt) {
+  lose(add({}, {{7}}), 2, 500);
+  add({}, {{0, 0, 55}}, 55);
+  add({}, {{1, 100}});
+  for (const int window : {20, 62, 200}) EXPECT_THAT(at(window).spec.silent, ElementsAre(7)) << window;
+  dismiss_after(200, {7});
+  EXPECT_TRUE(is_complete(202));
+}
+
+TEST_F(Roster, ThoughTheOthersThatDiedTogetherLeave) {
+  lose(add({}, {{7}}), 2, 500);
+  lose(add({}, {{8}}), 70, 500);
+  lose(add({}, {{9}}), 71, 500);
+  add({}, {{1, 750}});
+  EXPECT_THAT(at(200).spec.silent, ElementsAre(7));
+  EXPECT_THAT(at(200).spec.refused, IsEmpty());
+}
+
+TEST_F(Roster, AProcessThatCameBackBeforeItsJobDiedLeavesWithTheJob) {
+  const wire::SourceId troubled = add({}, {{7}});
+  lose(troubled, 2, 8);
+  lose(troubled, 20, 500);
+  lose(add({}, {{8}}), 20, 500);
+  add({}, {{1, 250}});
+  EXPECT_TRUE(is_complete(100));
+}
+
+TEST_F(Roster, ASuccessorThatNeverReachesTheClusterAndSendsNothingIsListed) {
+  add(kPair, {{0}});
+  add(kPair, {{1, 0, 25}}, 25);
+  lose(add(kPair, {{1, 50}}), 0, 500);
+  EXPECT_TRUE(is_complete(4));
+  EXPECT_OPEN_BUG(1301, is_complete(200), testing::IsFalse());
+}
+
+// The old launch, and the one that takes the job over in window 3 while the old one runs on.
+class Overlap : public Roster, public testing::WithParamInterface<std::pair<wire::Launch, wire::Launch>> {
+ protected:
+  const wire::SourceId old = add(GetParam().first, {{0}, {1}});
+  const wire::SourceId newer = add(GetParam().second, {{0, 25}, {1, 25}, {2, 25}});
+};
+INSTANTIATE_TEST_SUITE_P(Launches, Overlap,
+                         testing::Values(std::pair(kPair, wire::Launch{"b", 3}),
+                                         std::pair(kUnnamed, wire::Launch{"", 3}),
+                                         std::pair(kNamedElastic, wire::Launch{"b", 0}),
+                                         std::pair(wire::Launch{}, wire::Launch{"b", 0})));
+
+TEST_P(Overlap, AnOlderLaunchTakesNobodyOffTheRoster) {
+  lose(newer, 8, 500);
+  for (int window = 8; window <= 200; ++window) ASSERT_THAT(at(window).spec.refused, ElementsAre(0, 1, 2)) << window;
+  dismiss_after(200, {2});
+  EXPECT_TRUE(is_complete(202));
+}
+
+TEST_P(Overlap, NorDoesAStrayThatTheNewerOneOutlasted) {
+  add({"c", 4}, {{3, 40, 55}}, 55);
+  lose(newer, 8, 500);
+  EXPECT_THAT(at(200).spec.refused, ElementsAre(0, 1, 2));
+}
+
+TEST_P(Overlap, NorAnOlderOneThatComesBackInAYoungerProcess) {
+  lose(old, 7, 500);
+  lose(add(GetParam().first, {{0, 45}, {1, 45}}), 7, 29);
+  lose(newer, 28, 500);
+  EXPECT_THAT(at(200).spec.refused, testing::Contains(2));
+}
+
+TEST_P(Overlap, ANewerLaunchTakesTheOlderOneOff) {
+  lose(old, 8, 500);
+  EXPECT_TRUE(is_complete(70));
+}
+
+TEST_P(Overlap, SoDoesTheOlderOneIfItIsLaunchedAgain) {
+  lose(old, 5, 500);
+  lose(newer, 8, 500);
+  add(GetParam().first, {{0, 105}, {1, 105}});
+  EXPECT_TRUE(is_complete(80));
+}
+
+// As after a restore, the cluster has lost the windows in which the coordinator dismissed the process.
+class LostDismissal : public Roster {
+ protected:
+  LostDismissal() {
+    add(kNamedElastic, {{0}});
+    lose(add(kNamedElastic, {{10}}), 2, 500);
+    for (int window = 0; window < 2; ++window) {
+      tampers[window] = [](FencedWindow& fenced) {
+        fenced.statements.front().vouches = {{10, 10, time_at(0)}, {20, 10, time_at(0)}};
+      };
+    }
+  }
+};
+
+TEST_F(LostDismissal, IsMadeGoodByTheCoordinatorsNextList) {
+  lose(1, 2, 9);
+  EXPECT_THAT(at(9).spec.silent, ElementsAre(0, 10, 20));
+  EXPECT_THAT(at(10).spec.expired, ElementsAre(10, 20));
+  EXPECT_TRUE(is_complete(11));
+}
+
+TEST_F(LostDismissal, NotByTheListOfAnotherCoordinator) {
+  lose(1, 2, 500);
+  add(kNamedElastic, {{1, 5}});
+  for (int window = 2; window <= 100; ++window)
+    tampers[window] = [](FencedWindow& fenced) { fenced.statements.back().coordinated = true; };
+  EXPECT_THAT(at(100).spec.silent, ElementsAre(0, 10, 20));
+}
+
+TEST_F(LostDismissal, NorByAListThatMayHaveBeenMadeBeforeTheVouch) {
+  tampers[2] = [](FencedWindow& fenced) { fenced.statements.front().provisional = true; };
+  EXPECT_THAT(at(2).spec.expired, IsEmpty());
 }
 
 // The job is cut off from window 2, and another launch runs from window 70 to 80. One of two members then returns.

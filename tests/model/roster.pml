@@ -2,7 +2,7 @@
  *
  * Coordinators give work to two processes, each in a block of worker numbers. A coordinator may crash or close, and a
  * successor may adopt the blocks. In each window, any process's statements may be lost, and the time for which the
- * cluster waits may run out.
+ * cluster waits may run out. A coordinator may cease to state a dismissal that the cluster has lost, as by a restore.
  *
  * A block must never be given out twice. Here the second process may get the first one's all the same, but only where
  * the cluster hears both vouches before that process starts. Otherwise nothing can show the mistake.
@@ -17,7 +17,7 @@ bool named[N], dismissed[N], known_to_coordinator[N], left[N], owed[N];
 
 /* The cluster's table. */
 bool member[N], vouched[N], answered[N], finished[N], written_off[N], coordinator_is_member = true;
-bool delivered[N], coordinator_delivered, complete, succeeded;
+bool stated_by_successor[N], delivered[N], coordinator_delivered, complete, succeeded;
 byte i;
 
 #define OTHER (1 - i)
@@ -26,6 +26,11 @@ byte i;
 #define CONTESTED false
 #else
 #define CONTESTED (SHARES && vouched[OTHER])
+#endif
+#ifdef MUTANT_ANY_COORDINATORS_LIST_DISMISSES
+#define HAD_STATED true
+#else
+#define HAD_STATED (stated_by_successor[i] == succeeded)
 #endif
 #define PRESENT(p) (member[p] || delivered[p])
 #define LEAVE(p) left[p] = true; owed[p] = false
@@ -39,6 +44,7 @@ inline act() {
   :: state[i] == running -> state[i] = closing
   :: state[i] == running -> state[i] = gone
   :: coordinator == running && known_to_coordinator[i] && !dismissed[i] -> dismissed[i] = true; LEAVE(i)
+  :: dismissed[i] && known_to_coordinator[i] -> known_to_coordinator[i] = false
   :: coordinator == running && named[i] && !SHARES -> known_to_coordinator[i] = true /* it adopts the block */
   :: coordinator == running -> if :: coordinator = closing :: coordinator = gone fi
   :: coordinator == gone && !succeeded ->
@@ -50,7 +56,9 @@ inline hear() {
   if :: state[i] == running || state[i] == closing -> delivered[i] = true :: delivered[i] = false fi;
   if
   :: coordinator_delivered && known_to_coordinator[i] && !finished[i] ->
-     vouched[i] = true; written_off[i] = written_off[i] || dismissed[i]; owed[i] = !left[i]
+     vouched[i] = true; written_off[i] = written_off[i] || dismissed[i]; owed[i] = !left[i];
+     stated_by_successor[i] = succeeded
+  :: coordinator_delivered && !known_to_coordinator[i] && vouched[i] && HAD_STATED -> written_off[i] = true
   :: else
   fi;
   if :: delivered[i] -> member[i] = true; owed[i] = !left[i] :: else fi

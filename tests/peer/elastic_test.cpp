@@ -78,6 +78,28 @@ TEST_F(Elastic, SoAreTheSegmentsOfAWorkerTooMany) {
   peers.at("a").kill();  // the oracle knows of no such segments
 }
 
+TEST_F(Lives, ALaunchersWordReachesTheRosterOfAJobThatHasClosed) {
+  const wire::Launch run{"1", 0};
+  Source& frozen = launch(run, {0});
+  at(2.5);
+  frozen.loop.pause();
+  at(80.5);
+  ASSERT_TRUE(record().is_closed());
+  const wire::Statement stop{.kind = wire::Statement::Kind::stop,
+                             .source = *frozen.process().sources.begin(),
+                             .launch = run,
+                             .window = first + 80,
+                             .deadline = first + 110,
+                             .stopped_at = world.now(),
+                             .failed = true};
+  kill(frozen);
+  EXPECT_EQ(ask("a", wire::Hello{"job", {segment::enclose(stop.window, pack(stop))}}).status, wire::HelloStatus::filed);
+  at(85.5);
+  ++machine;
+  launch(run, {1});
+  EXPECT_TRUE(report(86).complete);
+}
+
 TEST_F(Elastic, ANewRunTakesOverOnceItIsAsLarge) {
   driver.open(5);
   at(1.5);

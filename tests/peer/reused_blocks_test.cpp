@@ -66,6 +66,31 @@ TEST_P(ReusedBlock, NorByOneThatACoordinatorLeftAsItClosed) {
   expect_listed(2);
 }
 
+// Nothing tells this from the last story. But nothing says that the process which finished has failed, either.
+TEST_F(Coordinated, AProcessThatIsVouchedForAgainAndFinishesIsNotCalledSilent) {
+  at(1.5);
+  kill(driver);
+  Source& successor = take_over_unaware();
+  successor.vouch(10, 10);
+  at(9.3);
+  executor.finish();
+  at(13.3);
+  successor.dismiss(10, Dismissal::stopped);
+  for (int window = 9; window <= 13; ++window) EXPECT_EQ(report(window).missing.at(10), "replaced") << window;
+  EXPECT_TRUE(report(14).complete);
+}
+
+TEST_F(Coordinated, ABlockThatWasOnlyAdoptedIsListedIfItIsGivenOutAgain) {
+  at(1.3);
+  driver.vouch(20, 10, true);
+  at(3.3);
+  driver.dismiss(20, Dismissal::stopped);
+  at(3.6);
+  driver.vouch(20, 10);
+  cut_off(launch(run, {22}));
+  for (const int window : {3, 4, 5, 130}) EXPECT_TRUE(report(window).lists(20)) << window;
+}
+
 TEST_F(Coordinated, ABlocksNextUserDoesNotAnswerForOneThatWasNeverHeard) {
   at(1.5);
   driver.vouch(20, 10);

@@ -25,6 +25,9 @@ class Faults {
   void keep_to_rests();
   // From now on lives come and go often, beside one kind of trouble that takes news of them away.
   void keep_to_lost_news();
+  // From now on processes are cut off for minutes: successors of those that had lost events, launches that overlap
+  // others, and members of a launch that goes on and is then launched again.
+  void keep_to_successors();
   // Whatever the kinds, they come several times a second.
   void crowd();
   // Beside the other kinds, processes join and leave the elastic jobs.
@@ -105,6 +108,14 @@ class Faults {
   Undo outlive_successors();
   Undo add_process();
 
+  Undo restart_unheard();
+  Undo overlap_unheard();
+  Undo relaunch_without();
+  Undo join_while_cut_off();
+  // Takes the step after so long, unless the faults have ended.
+  void later(Nanos time, Undo step);
+  void cut_off_for_good(const Source& source);
+
   Undo strike_together();
   std::vector<Machine*> survivable_victims();
 
@@ -125,6 +136,7 @@ class Faults {
   bool gentle_ = false;    // no worker is abandoned, and none is later than the grace
   std::map<std::uint64_t, Undo> active_;
   std::uint64_t started_ = 0;
+  std::set<const Job*> troubled_;  // by a fault that each has only once
 
   std::map<wire::Address, Disk::Image> backups_;
   Machine* harmed_ = nullptr;   // whose disk is the one failure

@@ -79,8 +79,9 @@ struct History {
   std::map<WorkerId, Nanos> dismissed;  // by an operator, and when first
   std::map<SegmentId, Segment> segments;
   std::set<std::pair<WorkerId, WindowId>> heard_unborn;  // messages came from it before any process had opened it
-  // The messages that nobody has received: the run and size of their launch, their sender, and their slice.
-  std::set<std::tuple<std::string, std::uint32_t, WorkerId, SliceId>> in_flight;
+  // The messages that nobody has received, by the run and size of their launch, their sender, and their slice.
+  std::map<std::tuple<std::string, std::uint32_t, WorkerId, SliceId>, const Life*> in_flight;
+  std::map<SegmentId, const Life*> senders;  // of the message that each segment received, if any
 };
 
 }  // namespace holdup::sim

@@ -1,5 +1,7 @@
 #include "sim/job.hpp"
 
+#include <numeric>
+
 #include "sim/vouch_invariants.hpp"
 
 namespace holdup::sim {
@@ -80,6 +82,13 @@ std::shared_ptr<Source> Job::add_spare(WorkerId worker) {
   return spares.emplace_back(make_source(its_own, present_launch(), {worker}, 0));
 }
 
+std::shared_ptr<Source> Job::add_launch() {
+  const wire::Address its_own = fmt::format("{}-launch{}", name, history_.processes.size());
+  std::vector<WorkerId> workers(elastic ? 2 * processes.size() + 1 : workers_ + 1);
+  std::iota(workers.begin(), workers.end(), 0);
+  return spares.emplace_back(make_source(its_own, {its_own, elastic ? 0 : workers_ + 1}, workers, 0));
+}
+
 void Job::reopen_failed_workers() {
   for (std::size_t process = 0; process < processes.size(); ++process) {
     for (const WorkerId worker : processes[process] ? workers_of(process) : std::vector<WorkerId>()) {
@@ -107,13 +116,15 @@ void Job::finish() {
   }
 }
 
-bool Job::may_be_unaccounted_for(WorkerId worker) const {
+bool Job::may_be_unaccounted_for(WorkerId worker, const std::set<WindowId>& given_up) const {
   const auto is_running = [](const History::Life& life) {
     return life.process->stopped == kNever && life.closed == kNever;
   };
-  const auto was_stated = [](const History::Vouch& dismissed) {
+  // A dismissal is stated until it is acknowledged, so it is lost if that window is given up and no list follows.
+  const auto was_stated = [&](const History::Vouch& dismissed) {
     return std::ranges::any_of(dismissed.coordinator->words, [&](const History::Word& word) {
-      return word.kind != wire::Statement::Kind::hello && word.filed >= window_at(dismissed.until);
+      return word.kind != wire::Statement::Kind::hello && word.filed >= window_at(dismissed.until) &&
+             !given_up.contains(*word.filed);
     });
   };
   const auto has_vanished = [&](const History::Life& life) {
@@ -125,7 +136,7 @@ bool Job::may_be_unaccounted_for(WorkerId worker) const {
     };
     const auto dismisses = [&](const History::Vouch& vouch) {
       return vouch.covers(worker) && vouch.has_left() && vouch.coordinator->launch == life.process->launch &&
-             was_stated(vouch) && !is_shared(history_, vouch) && !is_reused(history_, vouch);
+             was_stated(vouch) && !is_shared(history_, vouch, stage_.world.now()) && !is_reused(history_, vouch);
     };
     const auto succeeds = [&](const History::Life& other) {
       return other.key.worker == worker && other.process->launch == life.process->launch && is_running(other) &&

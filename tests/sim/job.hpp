@@ -23,6 +23,8 @@ class Job {
   void intrude(const std::string& run, Nanos late_by);
   // Starts a further process of the present run, at an address of its own.
   std::shared_ptr<Source> add_spare(WorkerId worker);
+  // Starts a whole launch with a `run` of its own and one worker more, in one process at an address of its own.
+  std::shared_ptr<Source> add_launch();
   // Opens each worker again in its own process, unless the last life that it had anywhere has ended there. At least one
   // runs afterwards.
   void reopen_failed_workers();
@@ -36,7 +38,7 @@ class Job {
   // Whether the present launch had a process with the worker that died or was never heard, and that no goodbye,
   // neighbour, coordinator or successor accounts for; or one in which it failed, while another ran it to an end
   // unheard.
-  bool may_be_unaccounted_for(WorkerId worker) const;
+  bool may_be_unaccounted_for(WorkerId worker, const std::set<WindowId>& given_up) const;
   // Whether the window has every worker that is running.
   bool is_counted_in(const cluster::Manifest& manifest) const;
 

@@ -6,6 +6,7 @@
 // --fleet before all else, there are more jobs, and few are enough to make the cluster a fleet (cluster/keeping.hpp).
 // With --overload, any of those runs of faults happens while the cluster cannot keep up, and sheds. With --stalled,
 // one job gets no reports until the faults end. With --outage, the faults begin in or after an outage (outage.hpp).
+// With --successors, processes run on unheard for over a minute, beside restarts and other launches.
 //
 // A run injects faults, heals them, demands that the cluster recovers, ends the jobs, and then checks every report.
 #include <spdlog/spdlog.h>
@@ -44,13 +45,14 @@ Machine::Settings settings_for(int pace, bool small_jobs_may_shed) {
 class Run {
  public:
   Run(std::uint64_t seed, bool narrated, bool crowded, bool elastic = false, bool laid_out = false,
-      bool overloaded = false, bool stalled = false, bool outage = false)
+      bool overloaded = false, bool stalled = false, bool outage = false, bool loses_successors = false)
       : stage_(seed, narrated),
         crowded_(crowded),
         elastic_(elastic),
         overloaded_(overloaded),
         stalled_(stalled),
         outage_(outage),
+        loses_successors_(loses_successors),
         layout_(laid_out ? Layout::draw(stage_.random) : Layout{}) {}
 
   Run& reuse_blocks() {
@@ -67,6 +69,7 @@ class Run {
     if (crowded_) faults_.crowd();
     if (elastic_) make_elastic();
     if (!peers_well() && !lives_only_) faults_.fail_together();
+    if (loses_successors_) faults_.keep_to_successors();
     if (singly_ || peers_well() || lives_only_ || outage_)
       await("the peers to start", [&] { return cluster_.all_ready(); });
     stage_.world.run_for(stage_.random.between(0, kSecond));
@@ -80,8 +83,8 @@ class Run {
       overload_.sustain();
       tick();
     }
-    for (const Nanos end = stage_.world.now() + stage_.random.between(4, 20) * kSecond * pace_;
-         stage_.world.now() < end;) {
+    const Nanos faults_last = stage_.random.between(4, 20) * kSecond * pace_ + (loses_successors_ ? 75 * kSecond : 0);
+    for (const Nanos end = stage_.world.now() + faults_last; stage_.world.now() < end;) {
       if (overloaded_) overload_.sustain();
       faults_.inject();
       tick();
@@ -178,9 +181,13 @@ class Run {
     for (const Job& job : cluster_.jobs) {
       const Oracle::Reports& reports = oracle_.reports(job.name);
       if (reports.empty() || reports.rbegin()->first < healed + kOperatorWaits) continue;
+      std::set<WindowId> given_up;
+      for (const auto& [window, report] : reports) {
+        if (report.manifest.spec.given_up) given_up.insert(window);
+      }
       std::set<WorkerId> gone;
       for (const auto& [worker, reason] : reports.rbegin()->second.missing) {
-        if (job.may_be_unaccounted_for(worker)) gone.insert(worker);
+        if (job.may_be_unaccounted_for(worker, given_up)) gone.insert(worker);
       }
       Machine::Boot* peer = stage_.random.pick(cluster_.machines).boot();
       if (!gone.empty() && peer != nullptr && stage_.random.one_in(10)) oracle_.dismiss(*peer, job.name, gone);
@@ -269,8 +276,8 @@ class Run {
   }
 
   Stage stage_;
-  const bool crowded_, elastic_, overloaded_, stalled_, outage_;
-  const bool may_be_mild_ = !stalled_ && !outage_;
+  const bool crowded_, elastic_, overloaded_, stalled_, outage_, loses_successors_;
+  const bool may_be_mild_ = !stalled_ && !outage_ && !loses_successors_;
   const Layout layout_;
   const bool singly_ = may_be_mild_ && !crowded_ && !overloaded_ && stage_.random.one_in(layout_.is_plain() ? 5 : 3);
   const bool launches_only_ = may_be_mild_ && !singly_ && stage_.random.one_in(crowded_ ? 4 : 6);
@@ -278,13 +285,15 @@ class Run {
   const bool lives_only_ = may_be_mild_ && !singly_ && !overloaded_ && !peers_well() && stage_.random.one_in(5);
   const bool prompt_ = singly_ || (lives_only_ && stage_.random.one_in(crowded_ ? 2 : 5));
   // A few runs are long enough to close silent jobs, trim spans, and leave holes between them.
-  const int pace_ = !crowded_ && !outage_ && stage_.random.one_in(lives_only_ ? 20 : 100)
+  const int pace_ = !crowded_ && !outage_ && !loses_successors_ && stage_.random.one_in(lives_only_ ? 20 : 100)
                         ? static_cast<int>(stage_.random.between(5, 40))
                         : 1;
   Cluster cluster_{
       stage_,
-      !crowded_ && !singly_ && !peers_well() && !lives_only_ && !outage_ && (stalled_ || stage_.random.one_in(3)),
-      settings_for(outage_ ? 20 : pace_, overloaded_ || is_tolerable() || lives_only_), layout_, stalled_ ? 2U : 1U};
+      !crowded_ && !singly_ && !peers_well() && !lives_only_ && !outage_ && !loses_successors_ &&
+          (stalled_ || stage_.random.one_in(3)),
+      settings_for(outage_ || loses_successors_ ? 20 : pace_, overloaded_ || is_tolerable() || lives_only_), layout_,
+      stalled_ ? 2U : 1U};
   Oracle& oracle_ = cluster_.oracle;
   Faults faults_{cluster_, singly_, pace_};
   Overload overload_{cluster_};
@@ -317,6 +326,10 @@ std::uint64_t play_stalled(std::uint64_t seed, bool narrated) {
 
 std::uint64_t play_outage(std::uint64_t seed, bool narrated) {
   return Run(seed, narrated, seed % 2 == 0, seed % 3 == 0, seed % 5 == 0, false, false, true).play();
+}
+
+std::uint64_t play_successors(std::uint64_t seed, bool narrated) {
+  return Run(seed, narrated, false, seed % 3 != 0, false, false, false, false, true).play();
 }
 
 std::string crash_notice;
@@ -354,6 +367,7 @@ int main(int argc, char** argv) {
       {"--elastic", holdup::sim::play_elastic},
       {"--stalled", holdup::sim::play_stalled},
       {"--reused", holdup::sim::play_reused},
+      {"--successors", holdup::sim::play_successors},
       {"--outage", holdup::sim::play_outage}};
   holdup::sim::Stage::of_fleets = !arguments.empty() && arguments.front() == std::string_view("--fleet");
   if (holdup::sim::Stage::of_fleets) arguments = arguments.subspan(1);
@@ -362,10 +376,8 @@ int main(int argc, char** argv) {
   if (arguments.empty() || arguments.size() > 2) {
     fmt::print(stderr,
                "usage: simulate [--fleet] "
-               "[--cells|--upkeep|--chores|--lives|--elastic|--reused|--overload|--stalled|--outage|--placed|--placed-"
-               "upkeep] FIRST "
-               "COUNT, or a SEED "
-               "in place of those two\n");
+               "[--cells|--upkeep|--chores|--lives|--elastic|--reused|--successors|--overload|--stalled|--outage|"
+               "--placed|--placed-upkeep] FIRST COUNT, or a SEED in place of those two\n");
     return 2;
   }
   const bool narrated = arguments.size() == 1;

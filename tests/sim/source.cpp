@@ -144,11 +144,12 @@ Nanos Source::record(Running& running, Nanos until) {
   const auto is_sender = [&](const History::Life& life) { return life.key.worker == from; };
   const bool is_unborn = workers != 0 && std::ranges::none_of(history_.lives, is_sender);
   if (is_unborn) history_.heard_unborn.emplace(from, window_of(slice_));
-  const bool arrives = history_.in_flight.erase({process_.launch.run, workers, from, slice_ - 1}) > 0 || is_unborn;
-  arrives ? running.cutter.add(woken, Kind::recv, 0, from, slice_ - 1)
-          : running.cutter.add(woken, Kind::run, kWork, 0, 0);
+  const auto message = history_.in_flight.extract({process_.launch.run, workers, from, slice_ - 1});
+  if (message) history_.senders[{slice_, running.life.key}] = message.mapped();
+  message || is_unborn ? running.cutter.add(woken, Kind::recv, 0, from, slice_ - 1)
+                       : running.cutter.add(woken, Kind::run, kWork, 0, 0);
   running.cutter.add(sent, Kind::send, 0, to, slice_);
-  history_.in_flight.emplace(process_.launch.run, workers, worker, slice_);
+  history_.in_flight.try_emplace({process_.launch.run, workers, worker, slice_}, &running.life);
   running.cutter.add(sent, Kind::wait, kWork, 0, 0);
   return sent;
 }

@@ -9,9 +9,10 @@ namespace {
 
 constexpr Nanos kVouchLasts = 60 * kSecond;  // after its dismissal
 
-bool may_have_exited(const History::Process* process) {
-  return process->stopped != kNever ||
-         std::ranges::count(process->words, wire::Statement::Kind::goodbye, &History::Word::kind) > 0;
+bool may_have_exited(const History::Process& process, Nanos by) {
+  return process.stopped <= by || std::ranges::any_of(process.words, [&](const History::Word& word) {
+           return word.kind == wire::Statement::Kind::goodbye && word.sent <= by;
+         });
 }
 
 class VouchAudit {
@@ -160,7 +161,7 @@ class VouchAudit {
     for (const auto& [worker, reason] : report_.missing) {
       demand(!vouch.covers(worker) || reason != "silent" || report_.terminated.contains(worker) ||
                  report_.heard.contains(worker) || is_in_dispute(vouch) || is_reused(history_, vouch) ||
-                 has_failed(worker, vouch) || is_shared(history_, vouch),
+                 has_failed(worker, vouch) || is_shared(history_, vouch, report_.seal.at),
              "worker {} was stopped on purpose, and is listed as if it had failed", worker);
     }
   }
@@ -169,7 +170,7 @@ class VouchAudit {
   bool has_failed(WorkerId worker, const History::Vouch& vouch) const {
     return std::ranges::any_of(history_.lives, [&](const History::Life& life) {
       return life.key.worker == worker && life.process->launch == *launch_ && life.failed < vouch.until &&
-             may_have_exited(life.process);
+             may_have_exited(*life.process, report_.seal.at);
     });
   }
 
@@ -215,17 +216,22 @@ bool was_told(const History::Vouch& vouch, Nanos time, const Reports& reports, W
 }
 
 bool is_reused(const History& history, const History::Vouch& vouch) {
+  const auto is_given_out_again = [](const History::Vouch& earlier, const History::Vouch& later) {
+    return !later.adopted && earlier.has_left() && later.began > earlier.began && later.began >= earlier.until;
+  };
   return std::ranges::any_of(history.vouches, [&](const History::Vouch& other) {
-    const bool is_the_same =
-        (other.adopted || vouch.adopted) && other.first == vouch.first && other.count == vouch.count;
+    const bool is_the_same = (other.adopted || vouch.adopted) && other.first == vouch.first &&
+                             other.count == vouch.count && !is_given_out_again(other, vouch) &&
+                             !is_given_out_again(vouch, other);
     return &other != &vouch && other.coordinator->launch == vouch.coordinator->launch && !is_the_same &&
            (other.covers(vouch.first) || vouch.covers(other.first));
   });
 }
 
-bool is_shared(const History& history, const History::Vouch& vouch) {
+bool is_shared(const History& history, const History::Vouch& vouch, Nanos by) {
   const std::set<const History::Process*> tenants = tenants_of(history, vouch);
-  return tenants.size() > 1 && std::ranges::any_of(tenants, may_have_exited);
+  return tenants.size() > 1 &&
+         std::ranges::any_of(tenants, [&](const auto* tenant) { return may_have_exited(*tenant, by); });
 }
 
 std::set<const History::Process*> tenants_of(const History& history, const History::Vouch& vouch) {

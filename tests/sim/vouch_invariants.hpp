@@ -18,7 +18,7 @@ bool was_told(const History::Vouch& vouch, Nanos time, const Reports& reports, W
 // Whether its coordinators have broken their rule, and given some of its block to two processes.
 bool is_reused(const History& history, const History::Vouch& vouch);
 // Whether several processes have run workers of the block, and one has exited. A dismissal is then only about that one.
-bool is_shared(const History& history, const History::Vouch& vouch);
+bool is_shared(const History& history, const History::Vouch& vouch, Nanos by);
 // The processes of the coordinator's launch that have opened a worker of the block.
 std::set<const History::Process*> tenants_of(const History& history, const History::Vouch& vouch);
 

@@ -64,6 +64,13 @@ bool has_successors(const RollCall& call, const Run& run, SourceId id, const Sou
   });
 }
 
+// Whether a launch that began later has the job, or is still heard.
+bool is_followed(RollCall& call, const Run& run) {
+  return std::ranges::any_of(call.runs(), [&](const Run& other) {
+    return other.launched_at() > run.launched_at() && (&other == &call.current() || !other.sources.empty());
+  });
+}
+
 // The ways in which an absent source leaves the roster, apart from being heard again and saying goodbye.
 class Absence {
  public:
@@ -74,7 +81,8 @@ class Absence {
     is_doubled_ = is_remembered && is_taken_over(call.runs()[run_], id, known, [](const LatestLife&) { return true; });
     const auto stays = [&](SourceId other) { return !call.leaves(other); };
     is_relaunched_ = known.superseded || !is_remembered ||
-                     (!is_analysed() && std::ranges::none_of(std::views::keys(call.runs()[run_].sources), stays));
+                     (!is_analysed() && std::ranges::none_of(std::views::keys(call.runs()[run_].sources), stays) &&
+                      is_followed(call, call.runs()[run_]));
   }
 
   std::size_t run() const { return run_; }

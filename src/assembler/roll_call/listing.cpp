@@ -70,7 +70,8 @@ void list_unanswered(RollCall& call, std::size_t i, const Vouching& vouching) {
   for (const Vouching::Entry* owed : all | std::views::take(kMaxWorkers)) {
     const wire::Vouch& vouch = owed->vouch;
     if (vouching.ends(*owed)) call.expired.insert(vouch.first);
-    if (i != call.analysed_run || owed->is_contested || (vouch.released && vouch.until < call.start)) {
+    if (i != call.analysed_run || owed->is_contested || owed->may_repeat ||
+        (vouch.released && vouch.until < call.start)) {
       call.replaced.insert(vouch.first);
     } else {
       list(call, {0, i}, vouch.first, vouch.was_stopped());

@@ -1,8 +1,9 @@
 // Decides whether a job has been launched anew under the same `run`, and undoes that if it was only cut off.
 //
-// A process that begins while no member is heard *outlives* them all. They are then superseded if their launch has no
-// name, if its coordinator had closed it, or once a new coordinator speaks without adopting them. If one of them is
-// heard again, at any time, those that were outlived with it are members as before.
+// A process that begins while no member is heard *outlives* them all. They are then superseded if their coordinator had
+// closed their launch, or once a new coordinator speaks without adopting them. If the launch has no name, so are those
+// that fell silent as it stopped, but not one that it had gone on without. If one of them is heard again, at any time,
+// those that were outlived with it are members as before.
 #include <algorithm>
 #include <ranges>
 
@@ -10,6 +11,9 @@
 
 namespace holdup::assembler::roll_call {
 namespace {
+
+// Processes that die together may differ by a window in what they last delivered.
+constexpr std::uint32_t kSilentApart = 2;
 
 // Whether they are in the run or absent from it.
 std::vector<std::pair<SourceId, Source*>> sources_of(RollCall& call, Run& run) {
@@ -26,8 +30,8 @@ bool is_newcomer(const RollCall& call, SourceId id) {
   return call.showings.contains(id) && call.showings.at(id).known_until == kNever;
 }
 
-// A member that stopped in this window before the newcomer began does not count.
-bool begins_alone(const RollCall& call, const Run& run) {
+// When a newcomer began, if no member was heard. One that stopped in this window before then does not count.
+std::optional<Nanos> lone_beginning(const RollCall& call, const Run& run) {
   Nanos began = kNever, heard_until = 0;
   for (const auto& [id, known] : run.sources) {
     const Showing& showing = call.showings.at(id);
@@ -37,7 +41,7 @@ bool begins_alone(const RollCall& call, const Run& run) {
       heard_until = std::max(heard_until, showing.spoke && !showing.departs ? kNever : known.heard_until);
     }
   }
-  return began != kNever && heard_until - kSliceLength <= began;
+  return began != kNever && heard_until - kSliceLength <= began ? std::optional(began) : std::nullopt;
 }
 
 bool was_closed_by_its_coordinator(const RollCall& call, const Run& before) {
@@ -78,6 +82,7 @@ bool note_returns(RollCall& call, Run& run) {
     returned.insert(std::exchange(known.outlived_in, 0));
   }
   if (returned.empty()) return false;
+  run.began_anew = 0;
   for (const auto& [id, known] : sources_of(call, run)) {
     if (!known->has_left || returned.contains(known->outlived_in)) restore_member(run, id, *known);
   }
@@ -92,8 +97,9 @@ void outlive(RollCall& call, Run& run) {
   for (auto& [first, vouched] : run.vouches) vouched.outlived = true;
 }
 
-void supersede(RollCall& call, Run& run) {
-  for (const auto& [id, known] : sources_of(call, run)) known->superseded |= known->outlived_in != 0;
+void supersede(RollCall& call, Run& run, bool by_coordinator) {
+  for (const auto& [id, known] : sources_of(call, run))
+    known->superseded |= known->outlived_in != 0 && (by_coordinator || !known->outlasted);
   for (auto& [first, vouched] : run.vouches) vouched.superseded |= vouched.outlived;
 }
 
@@ -103,11 +109,27 @@ void note_relaunches(RollCall& call) {
   for (std::size_t i = 0; i < call.runs().size(); ++i) {
     Run& run = call.runs()[i];
     if (note_returns(call, run) || i >= call.before.runs.size()) continue;
-    const bool is_alone = begins_alone(call, run);
-    if (is_alone) outlive(call, run);
-    const bool was_over = run.launch.run.empty() || was_closed_by_its_coordinator(call, call.before.runs[i]);
-    if (is_alone && was_over) run.untracked.reset();
-    if ((is_alone && was_over) || has_new_coordinator(call, run)) supersede(call, run);
+    const std::optional<Nanos> alone_from = lone_beginning(call, run);
+    if (alone_from) {
+      run.began_anew = *alone_from;
+      outlive(call, run);
+    }
+    const bool was_closed = alone_from && was_closed_by_its_coordinator(call, call.before.runs[i]);
+    const bool is_anew = was_closed || (alone_from && run.launch.run.empty());
+    if (is_anew) run.untracked.reset();
+    const bool by_coordinator = was_closed || has_new_coordinator(call, run);
+    if (is_anew || by_coordinator) supersede(call, run, by_coordinator);
+  }
+}
+
+void note_outlasted(RollCall& call) {
+  for (Run& run : call.runs()) {
+    const bool goes_on =
+        std::ranges::any_of(std::views::keys(run.sources), [&](SourceId id) { return call.showings.at(id).closed; });
+    for (const auto& [id, known] : sources_of(call, run)) {
+      const bool is_left_behind = goes_on && known->outlived_in == 0 && known->silent_windows >= kSilentApart;
+      known->outlasted = known->silent_windows > 0 && (known->outlasted || is_left_behind);
+    }
   }
 }
 

@@ -17,16 +17,17 @@ Run* RollCall::among_absent(SourceId id) {
   return found == absent.end() ? nullptr : &*found;
 }
 
-void RollCall::admit(const wire::Launch& launch, SourceId id, Source known) {
+void RollCall::admit(const wire::Launch& launch, SourceId id, Source known, bool comes_back) {
   Run& run = run_of(runs(), launch);
-  if (run.sources.empty()) run.began = known.began;
+  // One that comes back does not make its launch any younger.
+  if (run.sources.empty() && (run.began == 0 || !comes_back)) run.began = known.began;
   known.member = known.has_left = false;
   run.sources[id] = std::move(known);
   showings[id].run = static_cast<std::size_t>(&run - runs().data());
 }
 
 void RollCall::readmit(Run& absent, SourceId id) {
-  admit(absent.launch, id, std::move(absent.sources.extract(id).mapped()));
+  admit(absent.launch, id, std::move(absent.sources.extract(id).mapped()), true);
   showings.at(id).known_until = source(id).heard_until;
   showings.at(id).lives_heard = source(id).lives_heard;
   // The job may have had no reports meanwhile, so its workers are `missed` like a new source's.

@@ -55,7 +55,7 @@ struct RollCall {
   Run& current() { return runs()[analysed_run]; }
   Source& source(SourceId id) { return runs()[showings.at(id).run].sources.at(id); }
   Run* among_absent(SourceId id);
-  void admit(const wire::Launch& launch, SourceId id, Source known);
+  void admit(const wire::Launch& launch, SourceId id, Source known, bool comes_back = false);
   void readmit(Run& absent, SourceId id);
   bool has_opened(SourceId id, WorkerId worker) { return std::ranges::binary_search(source(id).workers, worker); }
   // Whether the analysis has a place for the worker. Each holder keeps an elastic job to the limit, but not all
@@ -77,8 +77,9 @@ struct RollCall {
   bool any_analysed = false;
   // Those that sources state of a worker whose latest life is another's, the oldest source first.
   std::map<std::tuple<Nanos, SourceId, WorkerId>, LatestLife> rival_lives;
-  std::map<std::size_t, cluster::Turnout> turnouts;  // by elastic run
-  std::map<std::size_t, Vouching> vouchings;         // likewise
+  std::map<std::size_t, cluster::Turnout> turnouts;                // by elastic run
+  std::map<std::size_t, Vouching> vouchings;                       // likewise
+  std::map<std::pair<std::size_t, WorkerId>, SourceId> stated_by;  // of each run's vouches, by their first workers
   std::set<WorkerId> at_fault;  // those of the silent that some process lacks which was not stopped on purpose
   std::set<WorkerId> enrolled, silent, refused, missed, expired, replaced;
   std::vector<WorkerId> unborn, lost;
@@ -119,6 +120,7 @@ void note_vanishing(RollCall& call);
 
 // relaunches.cpp
 void note_relaunches(RollCall& call);
+void note_outlasted(RollCall& call);
 void forget_superseded_vouches(RollCall& call, Run& run);
 void note_adoptions(RollCall& call, std::size_t run);
 

@@ -88,6 +88,7 @@ void hear(RollCall& call, const Statement& statement) {
   }
   if (!run.launch.is_elastic()) return;
   call.turnouts[showing.run].add(statement);
+  for (const wire::Vouch& vouch : statement.vouches) call.stated_by[{showing.run, vouch.first}] = statement.source;
   if (!closes) return;
   const auto still_stated = std::views::keys(showing.lives);
   call.source(statement.source).workers.assign(still_stated.begin(), still_stated.end());
@@ -129,6 +130,27 @@ void stop_lives(Run& run, const Statement& stop, Nanos start) {
     // The launcher may have been slow, so any later time could outrank a successor's life.
     if (life.state == LifeState::running) life.until = std::max(life.until, start);
     life.state = std::max(life.state, stop.failed ? LifeState::failed : LifeState::terminated);
+  }
+}
+
+// What closes a coordinator's window has each of its vouches that stood then. So it has dismissed those that it leaves
+// out, in a window that the cluster has lost, as by a restore. A provisional watermark may be older than a vouch.
+void infer_dismissals(const RollCall& call, Run& run, const cluster::Turnout& turnout) {
+  if (run.vouches.empty()) return;
+  std::set<SourceId> listers;
+  for (const Statement& statement : call.fenced.statements) {
+    if (statement.closes(call.fenced.window) && statement.window == call.fenced.window && !statement.provisional)
+      listers.insert(statement.source);
+  }
+  std::set<WorkerId> stated;
+  for (const wire::Vouch& vouch : turnout.vouches) stated.insert(vouch.first);
+  for (auto& [first, vouched] : run.vouches) {
+    wire::Vouch& vouch = vouched.vouch;
+    if (vouch.is_dismissed() || vouch.began >= call.start || stated.contains(first) ||
+        !listers.contains(vouched.stated_by))
+      continue;
+    vouch.dismissal = wire::Dismissal::lost;  // nothing says that it was on purpose
+    vouch.until = call.start - kLostIsNamedFor;
   }
 }
 
@@ -212,8 +234,11 @@ void hear_coordinators(RollCall& call) {
     if (polled != call.fenced.polled.end()) turnout.hindsight = polled->hindsight;
     Run& run = call.runs()[i];
     forget_superseded_vouches(call, run);
+    infer_dismissals(call, run, turnout);
     call.vouchings.try_emplace(i, i < call.before.runs.size() ? call.before.runs[i] : kNew, run.vouches, turnout,
                                call.fenced.window);
+    for (const auto& [worker, ran_until] : run.left_unvouched)
+      call.vouchings.at(i).note_early_leaver(worker, ran_until);
     note_adoptions(call, i);
   }
 }

@@ -35,6 +35,7 @@ void Audit::run() {
                                        [](const Standing& each) { return each.registered && !each.is_replaced(); });
     note_relaunches();
     take_words();
+    note_outlasted();
     check_acknowledged();
     if (report_ == nullptr && limits_.is_hole(window_)) continue;
     check_registered();
@@ -42,6 +43,7 @@ void Audit::run() {
     if (report_ != nullptr) {
       check_counts();
       check_shed();
+      check_messages();
       check_overlaps();
       check_handover();
       check_replacements();
@@ -96,7 +98,7 @@ void Audit::take_words() {
       if (standing.departed) continue;
       standing.registered = true;
       standing.heard = window_;
-      standing.moved = false;
+      standing.moved = standing.succeeded = standing.outlasted = false;
       standing.named.insert(word.workers.begin(), word.workers.end());
       if (word.kind == WordKind::hello) continue;
       standing.closed = window_;

@@ -32,6 +32,10 @@ struct Standing {
 
   bool moved = false;           // since it was last heard, others have run all its workers
   bool was_relaunched = false;  // as it expired
+  bool began_alone = false;     // perhaps, while no member of its launch was heard
+  WindowId joined_after = 0;    // the last window in which any of its launch had begun so, as it registered
+  bool succeeded = false;       // as `moved`, but in its own launch
+  bool outlasted = false;       // since it was last heard, its launch has surely gone on without it
 
   bool is_replaced() const { return registered && out > heard; }
 };
@@ -76,6 +80,7 @@ class Audit {
   void check_shed() const;
   bool has_closed_without(const Process& process) const;
   void check_registered() const;
+  void check_messages() const;
   void check_missed() const;
   bool may_have_missed(WorkerId worker) const;
   bool is_down(WorkerId worker, const wire::Launch& in) const;
@@ -84,6 +89,8 @@ class Audit {
 
   // launches.cpp
   void note_relaunches();
+  void note_outlasted();
+  bool is_followed(const Process& process) const;
   bool may_coordinate(const Process& process) const;
   bool may_have_let_all_go(const wire::Launch& in) const;
   bool is_remembered(const History::Vouch& vouch) const;
@@ -94,6 +101,7 @@ class Audit {
   // departures.cpp
   const Process& silent_process(wire::SourceId source) const;
   bool has_moved(const Process& process, WorkerId worker) const;
+  bool has_successor(const Process& process, WorkerId worker) const;
   bool has_outlasted_its_lease(const Standing& standing) const;
   void check_replacements();
   void check_expiries();

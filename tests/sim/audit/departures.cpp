@@ -13,9 +13,13 @@ const Process& Audit::silent_process(wire::SourceId source) const {
   return *process;
 }
 
-// Whether the launch has lost the job, or another of its processes has run the worker since this one last said so.
+// Or its launch has lost the job.
 bool Audit::has_moved(const Process& process, WorkerId worker) const {
-  if (launch() == nullptr || process.launch != *launch()) return true;
+  return launch() == nullptr || process.launch != *launch() || has_successor(process, worker);
+}
+
+// Whether another process of its launch has run the worker since this one last said so.
+bool Audit::has_successor(const Process& process, WorkerId worker) const {
   Nanos own = 0;
   for (const Life* life : lives_of(worker)) {
     if (life->process == &process) own = std::max(own, stated_until(*life).value_or(0));
@@ -36,6 +40,8 @@ void Audit::check_replacements() {
   for (auto& [process, standing] : standings_) {
     const auto is_taken = [&, process = process](WorkerId worker) { return has_moved(*process, worker); };
     standing.moved |= standing.heard < window_ && std::ranges::all_of(standing.named, is_taken);
+    const auto is_succeeded = [&, process = process](WorkerId worker) { return has_successor(*process, worker); };
+    standing.succeeded |= standing.heard < window_ && std::ranges::all_of(standing.named, is_succeeded);
   }
   for (const wire::SourceId source : report_->manifest.replaced_sources) {
     const Process& process = silent_process(source);
@@ -57,13 +63,14 @@ void Audit::check_expiries() {
     Standing& standing = standings_.at(&process);
     const bool is_dead = process.stopped < close_of(window_) + kClockSlack;
     const bool is_relaunched = standing.moved || relaunched(process.launch) > standing.heard;
+    const bool has_given_way = is_relaunched && (standing.succeeded || is_followed(process));
     const bool is_ordered_out = std::ranges::any_of(history_.lives, [&](const Life& life) {
       return life.process == &process && history_.was_dismissed(life.key.worker, report_->seal.at);
     });
     for (const WorkerId worker : standing.named) {
       demand(report_->expired.contains(worker), "promise 3: the expiry of worker {} is not announced", worker);
       const bool is_let_go = has_outlasted_its_lease(standing) || is_written_off(process, worker, 0, true);
-      demand((is_dead && is_relaunched) || ((is_dead || is_relaunched) && is_let_go) || is_ordered_out ||
+      demand((is_dead && is_relaunched) || ((is_dead || has_given_way) && is_let_go) || is_ordered_out ||
                  is_written_off(process, worker, is_relaunched || standing.is_replaced() ? 0 : kLostIsListedFor),
              "promise 3: {} leaves the roster with no right to, with worker {}", process.address, worker);
     }

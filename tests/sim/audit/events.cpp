@@ -85,6 +85,41 @@ void Audit::check_registered() const {
   }
 }
 
+// The messages of a life that no report has show that it ran. Only those that its worker sent in its last seconds with
+// events, and that nobody is known to have received, can be taken for them.
+void Audit::check_messages() const {
+  constexpr WindowId kLastWindows = 8;
+  constexpr std::int64_t kMostOnTheirWay = 2;
+  if (!report_->complete) return;
+  const auto is_analysed = [this](const History::SegmentId& id) {
+    const auto report = reports_.find(window_of(id.first));
+    return report != reports_.end() && report->second.analysed.contains(id) && is_whole(id, history_.segments.at(id));
+  };
+  std::map<WorkerId, std::int64_t> unrecorded;
+  for (const History::SegmentId& id : report_->analysed) {
+    const auto sender = history_.senders.find(id);
+    if (sender != history_.senders.end() && !is_analysed({id.first - 1, sender->second->key}))
+      ++unrecorded[sender->second->key.worker];
+  }
+  for (auto [worker, messages] : unrecorded) {
+    WindowId last = 0;
+    for (auto each = history_.segments.begin(); each != history_.segments_of(window_).end(); ++each) {
+      if (each->first.second.worker == worker && is_analysed(each->first)) last = window_of(each->first.first);
+    }
+    for (auto each = history_.segments_of(last - kLastWindows).begin(); each != history_.segments_of(last).end();
+         ++each)
+      messages -= each->first.second.worker == worker && is_analysed(each->first) ? 1 : 0;
+    for (auto each = history_.segments_of(last - kLastWindows).begin(); each != history_.segments_of(window_ - 1).end();
+         ++each) {
+      const auto sender = history_.senders.find(each->first);
+      if (sender != history_.senders.end() && sender->second->key.worker == worker && is_analysed(each->first))
+        ++messages;
+    }
+    demand(last == window_ || messages <= kMostOnTheirWay,
+           "promise 3: worker {}'s messages show that it ran, and the report is complete", worker);
+  }
+}
+
 // Invariant 3.
 void Audit::check_missed() const {
   for (const auto& [id, segment] : history_.segments_of(window_)) {

@@ -4,7 +4,8 @@
 namespace holdup::sim::audit {
 
 // A launch has been followed by a new one if another has the job. So has one with no name, or that has let all its
-// processes go, or whose coordinator has spoken since, if a process may have joined it while no member was heard.
+// processes go, or in which a new coordinator has spoken since, if a process may have joined it while no member was
+// heard.
 void Audit::note_relaunches() {
   if (report_ == nullptr) return;
   for (const Process& process : history_.processes) {
@@ -28,16 +29,68 @@ void Audit::note_relaunches() {
     WindowId& last = relaunched(process.launch);
     WindowId& alone = began_alone_[{process.launch.run, process.launch.workers}];
     if (begins_alone) alone = window_;
+    Standing& standing = standings_[&process];
+    standing.began_alone |= begins_alone;
+    if (!standing.registered) standing.joined_after = alone;
     if ((begins_alone && (process.launch.run.empty() || may_have_let_all_go(process.launch))) || launch() == nullptr ||
         *launch() != process.launch)
       last = window_;
-    if (may_speak && may_coordinate(process)) last = std::max(last, alone);
+    if (may_coordinate(process)) last = std::max(last, standing.joined_after);
   }
 }
 
+// Another of its launch has closed two windows in a row, of which nothing of it can have reached the cluster.
+void Audit::note_outlasted() {
+  const auto previous = reports_.find(window_ - 1);
+  if (report_ == nullptr || previous == reports_.end() || !report_->seal.had_holders ||
+      !previous->second.seal.had_holders || given_up() || is_given_up(window_ - 1))
+    return;
+  for (auto& [process, standing] : standings_) {
+    const auto may_be_there = [&](const Word& word) {
+      return word.from <= window_ && word.to >= window_ - 1 && word.sent <= report_->seal.at;
+    };
+    const auto is_its_own = [&, process = process](const History::SegmentId& id) {
+      return history_.segments.at(id).life->process == process;
+    };
+    const auto goes_on = [&, process = process](const Process& other) {
+      return other.launch == process->launch && standings_.at(&other).closed == window_;
+    };
+    if (std::ranges::any_of(process->words, may_be_there) || std::ranges::any_of(report_->counted, is_its_own) ||
+        std::ranges::any_of(previous->second.counted, is_its_own)) {
+      standing.outlasted = false;
+    } else if (standing.registered && began_alone_[{process->launch.run, process->launch.workers}] <= standing.heard) {
+      standing.outlasted |= std::ranges::any_of(history_.processes, goes_on);
+    }
+  }
+}
+
+// Whether the launch that takes the process off the roster may have begun after its own. Unless a coordinator says so,
+// a launch with no name is not begun anew for one that it had gone on without.
+bool Audit::is_followed(const Process& process) const {
+  Nanos began = process.began;
+  for (const Process& other : history_.processes) {
+    if (other.launch == process.launch) began = std::min(began, other.began);
+  }
+  const Standing& standing = standing_of(&process);
+  return std::ranges::any_of(history_.processes, [&](const Process& other) {
+    if (&other == &process || other.began > report_->seal.at) return false;
+    if (other.launch != process.launch) return other.began + kClockSlack > began && standing_of(&other).began_alone;
+    return began_alone_.at({other.launch.run, other.launch.workers}) >= standing.heard &&
+           (!standing.outlasted || other.coordinated_from <= report_->seal.at ||
+            std::ranges::count(history_.vouches, &other, &History::Vouch::coordinator) > 0);
+  });
+}
+
+// Whether the window may have a watermark or goodbye in which it speaks as a coordinator.
 bool Audit::may_coordinate(const Process& process) const {
-  return process.coordinated_from <= report_->seal.at ||
-         std::ranges::count(history_.vouches, &process, &History::Vouch::coordinator) > 0;
+  Nanos from = process.coordinated_from;
+  for (const History::Vouch& vouch : history_.vouches) {
+    if (vouch.coordinator == &process) from = std::min(from, vouch.began);
+  }
+  return std::ranges::any_of(process.words, [&](const Word& word) {
+    return word.kind != WordKind::hello && word.from <= window_ && window_ <= word.to &&
+           word.sent <= report_->seal.at && from <= report_->seal.at;
+  });
 }
 
 // Whether its coordinators have dismissed or released every process that the cluster surely knows of, and some.
