@@ -118,6 +118,11 @@ TEST(NoBacklog, AFetchThatLosesAQuarterOfTheInputIsNotFine) {
   EXPECT_THAT(last["health"]["state"], Not("fine"));
 }
 
+TEST(NoBacklog, NorIsOneThatLosesAnEighth) {
+  const Json last = Reading{.fetch = Reading::from(ms(1), ms(11)), .tells_backlog = false}.play(30).back();
+  EXPECT_OPEN_BUG(344, last["health"]["state"], Not("fine"));
+}
+
 TEST(NoBacklog, AFetchThatSlowsLittleByLittleIsNotFine) {
   const auto fetch = [](WorkerId, Nanos now) { return ms(9) + now / 8000; };
   const Json last = Reading{.fetch = fetch, .tells_backlog = false}.play(90).back();

@@ -11,7 +11,7 @@ struct Submission {
   Tasks tasks;
 };
 
-std::vector<Json> on_demand(const std::vector<Submission>& submissions, int windows, bool tells_backlog = true) {
+Script submit(const std::vector<Submission>& submissions, bool tells_backlog = true) {
   Script script = Tasks().write(0);
   for (WorkerId id = 0; id <= 4; ++id) script.wait(id, 0);
   int round = 0;
@@ -24,7 +24,11 @@ std::vector<Json> on_demand(const std::vector<Submission>& submissions, int wind
     script.wait(0, now);
     if (tells_backlog) script[0].vitals[now].backlog = 0;
   }
-  return reports(as_elastic(script.cut(windows)));
+  return script;
+}
+
+std::vector<Json> on_demand(const std::vector<Submission>& submissions, int windows, bool tells_backlog = true) {
+  return reports(as_elastic(submit(submissions, tells_backlog).cut(windows)));
 }
 
 const auto kWell = testing::Each(testing::AnyOf("fine none", testing::MatchesRegex("fine .* standing")));
@@ -86,6 +90,41 @@ TEST(Demand, ASlowMachineStaysNamedFromStageToStage) {
   EXPECT_THAT(answers(all, 2, 18), kWell);
   EXPECT_THAT(answers(all, 22, 59), testing::Each(testing::EndsWith("slow_worker 2")));
   EXPECT_EQ(all[57]["health"]["state"], "slower");
+}
+
+void lose_packets_at_two(Script& script, int onset, int windows) {
+  for (int window = 0; window < windows; ++window) {
+    for (WorkerId id = 1; id <= 4; ++id) {
+      segment::Vitals& signs = script[id].vitals[(window + 1) * kSecond - 1];
+      signs.cpu_ns = window < onset ? ms(900) : ms(200);
+      signs.run_queue_ns = 0;
+      for (WorkerId to = 1; to <= 4; ++to) {
+        const int resent = window >= onset && (id == 2 || to == 2) ? 1400 : 0;
+        if (to == id) continue;
+        signs.transfers.push_back({"10.0.0." + std::to_string(id), "10.0.0." + std::to_string(to),
+                                   segment::TcpFigures{20'000'000, ms(900), 14'000, resent, ms(1) / 10}});
+      }
+    }
+  }
+}
+
+TEST(Demand, ALossyNetworkStaysNamedWhenOtherStagesRun) {
+  constexpr int kOnset = 14, kWindows = 40;
+  Script script = submit({{0, 26, with_slow_worker("join", kOnset)}, {26, kWindows, with_slow_worker("fit", kOnset)}});
+  lose_packets_at_two(script, kOnset, kWindows);
+  EXPECT_THAT(answers(reports(as_elastic(script.cut(kWindows))), 20, kWindows - 1),
+              testing::Each(HasSubstr("slow_network")));
+}
+
+// No program lasts long enough to have a pace, but what is usual for the network outlives them.
+TEST(Demand, ALossyNetworkIsNamedInAJobOfBriefPrograms) {
+  constexpr int kOnset = 21, kWindows = 40;
+  std::vector<Submission> programs;
+  for (int from = 0; from < kWindows; from += 3)
+    programs.push_back({from, from + 3, {.usual = ms(40), .op = "fit " + std::to_string(from)}});
+  Script script = submit(programs);
+  lose_packets_at_two(script, kOnset, kWindows);
+  EXPECT_THAT(answers(reports(as_elastic(script.cut(kWindows))), kOnset + 3, kWindows - 1), Not(Contains("fine none")));
 }
 
 // After a first program, the last task of the next one never ends.

@@ -132,6 +132,19 @@ TEST(Kinds, CheckpointsThatFailGetNoAllClearAndAreConfirmedFromTheSecond) {
   }
 }
 
+TEST(Kinds, ASlowWorkerComesBeforeAFailedCheckpointOnlyOnceItIsConfirmed) {
+  const auto task = [](WorkerId id, Nanos now) { return Piecework{id == 5 && now >= ms(10'000) ? ms(12) : ms(4)}; };
+  Script script = Scatterer{.task = task}.write(20);
+  for (Nanos time = ms(8000); time < ms(20'000); time += kSliceLength)
+    script[0].vitals[time] = {.failed_checkpoints = 1, .unstored_checkpoints = 1};
+  const std::vector<Json> all = reports(script, 20);
+  for (const Json& report : all | std::views::drop(8)) {
+    const Json& verdict = report["verdict"];
+    EXPECT_TRUE(verdict["kind"] == "slow_dependency" || verdict["confirmed"] == true) << verdict;
+  }
+  EXPECT_EQ(all.back()["verdict"]["kind"], "slow_worker");
+}
+
 TEST(Kinds, AWaitForAnOutsideSystemNamesThatSystem) {
   const auto task = [](WorkerId, Nanos now) { return Piecework{now >= ms(6000) ? ms(12) : ms(4)}; };
   Script script = Scatterer{.task = task}.write(12);

@@ -29,6 +29,8 @@ TEST(Doubts, AJobThatHasLostSomeOfItsIndependentPipelinesIsHarmed) {
       for (WorkerId id = 0; id < lost; ++id) script[id].silent_from = ms(10'000);
       const std::vector<Json> all = reports(script, 50);
       EXPECT_THAT(answers(all, 11), testing::Each(testing::Not(HasSubstr("fine"))));
+      EXPECT_THAT(answers(all, 12, 29), testing::Each(testing::EndsWith("silent_worker 0")));
+      EXPECT_EQ(all[28]["verdict"].value("confirmed", false), false);
       EXPECT_THAT(answers(all, 31), ElementsAre("slower silent_worker 0"));
       EXPECT_EQ(all.back()["verdict"].value("confirmed", false), true);
       EXPECT_THAT(all.back()["verdict"]["text"], testing::Not(HasSubstr("waits for it")));

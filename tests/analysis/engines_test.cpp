@@ -68,7 +68,9 @@ struct SparkRounds {
   Cost fetch = [](WorkerId, Nanos) { return ms(1); };
   static constexpr const char* kStage = "stage sum at a.py:4";
 
-  std::vector<Json> play(int windows) const {
+  std::vector<Json> play(int windows) const { return reports(write(windows), windows); }
+
+  Script write(int windows) const {
     Script script(7);
     for (Nanos now = 0, length = ms(400); now < ms(6000); now += std::exchange(length, 2 * length))
       script.run(0, now, "driver: program");
@@ -89,7 +91,7 @@ struct SparkRounds {
       }
       script.add(0, ++now, Kind::output);
     }
-    return reports(script, windows);
+    return script;
   }
 
   Nanos run_task(Script& script, WorkerId slot, Nanos sent, std::int64_t round) const {
@@ -125,6 +127,19 @@ TEST(Engines, SlowFetchesFromOneOfTheJobsProcessesAreItsNetwork) {
   EXPECT_EQ(verdict["kind"], "slow_network");
   EXPECT_EQ(verdict.value("process", ""), "executor-2");
   EXPECT_THAT(verdict["advice"], HasSubstr("network of executor-2 on h2"));
+}
+
+// The executor freezes with no task of its own, so the other two wait only for its shuffle files.
+TEST(Engines, FetchesFromAFrozenProcessAreItsSilence) {
+  constexpr Nanos kFrozen = ms(30'500);
+  Script script = SparkRounds{
+      .records = [](WorkerId slot, Nanos) { return slot == 3 ? 1 : 300; },
+      .fetch =
+          [&](WorkerId slot, Nanos now) {
+            return slot != 3 && now >= kFrozen - ms(600) ? ms(60'000) : ms(1);
+          }}.write(40);
+  for (const WorkerId id : {3, 6}) script[id].silent_from = kFrozen;
+  EXPECT_THAT(answers(reports(script, 40), 33), testing::Each(HasSubstr("silent_worker")));
 }
 
 }  // namespace

@@ -242,6 +242,21 @@ TEST(Flow, AJobThatWorksOffABacklogAccusesNoMachineAndDoesNotPage) {
   EXPECT_THAT(all[30]["verdict"]["text"], HasSubstr("working off"));
 }
 
+// Its input falls by half. Much later one run takes two seconds, and the job then works off what that has left.
+TEST(Flow, ARateThatFollowedTheDemandIsNoCapacityToHaveFallenFrom) {
+  const auto cost = [](WorkerId id, Nanos now) {
+    return id == 1 && now > ms(100'000) && now < ms(100'100) ? ms(2500) : ms(30);
+  };
+  const std::vector<Json> all =
+      Pipeline{.gap = Pipeline::between(ms(13), ms(50'000), kForGood, ms(26)), .cost = cost}.play(110);
+  for (const Json& report : std::span(all).subspan(100)) {
+    EXPECT_THAT(report["verdict"]["text"], Not(HasSubstr("by degrees")));
+    if (report["health"].value("records", 0) > 5000) {
+      EXPECT_GT(report["health"].value("throughput", 1.0), 0.7) << report["health"];
+    }
+  }
+}
+
 TEST(Flow, BurstsThatAreWorkedOffDoNotPageButAnOverloadDoes) {
   const auto gap = [](Nanos now) { return now > ms(12'000) && now % ms(9000) < ms(2000) ? ms(7) : ms(25); };
   for (const bool tells_backlog : {false, true}) {

@@ -54,6 +54,14 @@ auto training_reports(const char* fault) {
   return virtual_reports<synth::TrainingPlan, synth::TrainingRank>(200, 50, fault, 5, 1'800'000'000);
 }
 
+// Its fault would begin after its end.
+TEST(VirtualJob, ChanceIsNoSkew) {
+  const auto all = virtual_reports<synth::Timetable, synth::EventGenerator>(
+      2000, 92, "straggler:worker=3,factor=5,at=200s", 3'892'085'714, 1'799'594'106);
+  EXPECT_THAT(answers(all, 0, 83), ElementsAre("fine none"));
+  EXPECT_OPEN_BUG(1624, answers(all, 83), ElementsAre("fine none"));
+}
+
 // All fifteen wait for it, and which of them the path comes out of is chance.
 TEST(VirtualJob, ASteadyIncidentKeepsItsVictim) {
   const auto all = virtual_reports<synth::Timetable, synth::EventGenerator>(

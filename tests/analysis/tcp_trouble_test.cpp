@@ -106,6 +106,55 @@ TEST(TcpTrouble, ABlockedWorkerIsTheVictimOnlyOfGraveTroubleAtItsOwnHost) {
               testing::StartsWith("slow_worker h1"));
 }
 
+// From the 16th second, rank 1's runs take four seconds, and it is blocked for most of each second.
+TEST(TcpTrouble, AnOverdueRunThatIsPartlyBlockedIsTheLossyNetworksVictim) {
+  const auto work = [](WorkerId id, Nanos now) {
+    const Nanos length = id != 1 || now < kTcpOnset * kSecond ? ms(40) : now < ms(15'000) ? ms(200) : ms(4000);
+    return std::vector<Piece>{{"train", length, 100}};
+  };
+  Script script = Ranks{work, 4}.write(kTcpWindows);
+  Script figures = Training{[](WorkerId, WorkerId to) { return to == 1 ? kLossy : kSound; }}.write();
+  for (WorkerId id = 0; id < 4; ++id) {
+    script[id].names = figures[id].names;
+    script[id].vitals = figures[id].vitals;
+    for (auto& [time, signs] : script[id].vitals) {
+      signs.cpu_ns = time < kTcpOnset * kSecond ? ms(990) : time < ms(15'000) ? ms(198) : ms(400);
+      signs.run_queue_ns = 0;
+    }
+  }
+  EXPECT_THAT(answers(reports(script, kTcpWindows), 14), testing::Each(HasSubstr("slow_network")));
+}
+
+TEST(TcpTrouble, AShortRoundTripHasNoClaimToTheTimeThatAHotKeyTakes) {
+  const auto work = [](WorkerId id, Nanos now) {
+    const bool is_hot = id == 2 && now >= kTcpOnset * kSecond;
+    return std::vector<Piece>{is_hot ? Piece{"train", ms(120), 300} : Piece{"train", ms(40), 100}};
+  };
+  Script script = Ranks{work, 4}.write(kTcpWindows);
+  Script figures = Training{[](WorkerId from, WorkerId to) { return from + to == 1 ? kQueued : kSound; }}.write();
+  for (WorkerId id = 0; id < 4; ++id) {
+    script[id].names = figures[id].names;
+    script[id].vitals = figures[id].vitals;
+  }
+  for (const Json& report : reports(script, kTcpWindows) | std::views::drop(kTcpOnset + 3)) {
+    EXPECT_EQ(report["verdict"]["kind"], "skew") << report["verdict"];
+    EXPECT_FALSE(report["verdict"].contains("second")) << report["verdict"];
+  }
+}
+
+TEST(TcpTrouble, ACycleThroughALossyNetworkIsADeadlockOnlyOnceItOutlastsTcpsBackOff) {
+  constexpr int kHalt = kTcpOnset + 3;
+  Script script = Training{[](WorkerId from, WorkerId to) { return from == 2 || to == 2 ? kLossy : kSound; }}.write();
+  for (WorkerId id = 0; id < 4; ++id) {
+    std::erase_if(script[id].lines, [](const Line& line) { return line.time >= kHalt * kSecond; });
+    script.add(id, kHalt * kSecond, Kind::wait_on, id == 2 ? 1 : 2);
+  }
+  const std::vector<Json> all = reports(script, kTcpWindows);
+  for (int window = kHalt; window < kHalt + 3; ++window)
+    EXPECT_EQ(all[window]["verdict"]["kind"], "slow_network") << all[window]["verdict"];
+  EXPECT_EQ(all.back()["verdict"].value("cycle", Json()), Json({1, 2}));
+}
+
 TEST(TcpTrouble, LossIntoAHostIsItsOwnThoughOnlyTheOthersSendAgain) {
   const Training inward{[](WorkerId, WorkerId to) { return to == 1 ? kLossy : kSound; }};
   EXPECT_THAT(inward.places(), ElementsAre("slow_network h1"));
@@ -145,6 +194,33 @@ TEST(TcpTrouble, AHubIsOnlyALeadSinceNoOtherPairIsMeasured) {
   EXPECT_THAT(Training{star}.places(), ElementsAre("slow_network h0, a lead"));
 }
 
+// The ranks form a chain, whose last card is slow. In one window the sound pair's round trip reads long too.
+TEST(TcpTrouble, OneLongRoundTripDoesNotMoveTheFaultToTheMiddleOfAChain) {
+  const auto chain = [](WorkerId from, WorkerId to) {
+    return from + to == 2 ? std::nullopt : std::optional(queued_at_two(from, to));
+  };
+  Script script = Training{chain, 3}.write();
+  for (const WorkerId id : {0, 1}) {
+    for (const int window : {kTcpOnset, kTcpOnset + 1})
+      script[id].vitals[(window + 1) * kSecond - 1].transfers.front().figures.round_trip_ns = ms(2);
+  }
+  const Json verdict = reports(script, kTcpWindows).back()["verdict"];
+  EXPECT_EQ(verdict["kind"], "slow_link");
+  EXPECT_THAT((std::set{verdict.value("from_host", ""), verdict.value("to_host", "")}), ElementsAre("h1", "h2"));
+}
+
+TEST(TcpTrouble, ASuspectsRateOfLossIsNotThatOfAFewPackets) {
+  Script script = Training{[](WorkerId, WorkerId to) { return to == 1 ? kLossy : kSound; }}.write();
+  script[0].vitals[kTcpWindows * kSecond - 1].transfers.front().figures = {10'000, ms(10), 9, 8, kSound.round_trip_ns};
+  for (const WorkerId id : {0, 2, 3}) {
+    for (int window = kTcpOnset; window < kTcpWindows; ++window)
+      script[id].vitals[(window + 1) * kSecond - 1].transfers[id == 0 ? 0 : 1].figures.sending_ns = ms(30);
+  }
+  const std::string said = reports(script, kTcpWindows).back()["suspects"].dump();
+  EXPECT_THAT(said, testing::ContainsRegex("loses 10(\\.[0-9])?% of its packets"));
+  EXPECT_THAT(said, Not(HasSubstr("89%")));
+}
+
 TEST(TcpTrouble, AcknowledgementsThatAReceiverHoldsBackAreNotItsNetworks) {
   EXPECT_THAT(Training{[](WorkerId, WorkerId to) { return to == 2 ? kQueued : kSound; }}.places(),
               ElementsAre("slow_network, a lead"));
@@ -164,6 +240,19 @@ TEST(TcpTrouble, ARoundTripBetweenTwoHostsThatWaitForCoresMustBeLongerThanThatEx
   EXPECT_EQ(host_named(ms(5), 0, 3), "");
   EXPECT_EQ(host_named(ms(30), 0, 3), "h2");
   EXPECT_EQ(host_named(ms(5), 2, 2), "h2");
+}
+
+// Every rank's runs take longer for two seconds, so the collectives are as quick as ever.
+TEST(TcpTrouble, AShortRoundTripBetweenIdleHostsIsNotBlamedForAPassingLoss) {
+  const auto work = [](WorkerId, Nanos now) {
+    return std::vector<Piece>{{"train", now >= ms(14'000) && now < ms(16'000) ? ms(60) : ms(40), 100}};
+  };
+  Script script = Ranks{work, 4}.write(kTcpWindows), figures = Training{queued_at_two}.write();
+  for (WorkerId id = 0; id < 4; ++id) {
+    script[id].names = figures[id].names;
+    script[id].vitals = figures[id].vitals;
+  }
+  EXPECT_OPEN_BUG(1430, answers(reports(script, kTcpWindows), 0), Not(Contains(HasSubstr("slow_network"))));
 }
 
 TEST(TcpTrouble, AQueueThatMoreTrafficExplainsIsNoFaultOfTheCard) {
@@ -188,6 +277,7 @@ TEST(TcpTrouble, WithoutFiguresOrWithAddressesThatHostsShareItSaysWhatWasNotMeas
     EXPECT_THAT(job.places(), ElementsAre("slow_network, a lead"));
     EXPECT_THAT(job.last_verdict()["advice"], HasSubstr("No TCP traffic between their hosts was measured"));
   }
+  EXPECT_OPEN_BUG(1320, rdma.last_verdict().contains("host"), true);
 }
 
 TEST(TcpTrouble, TheHostInWhichItMeetsIsTheFirstSuspectFromTheFirstWindow) {

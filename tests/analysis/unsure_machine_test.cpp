@@ -50,6 +50,7 @@ TEST(UnsureMachine, MoreWorkThatNothingCountsAccusesNoMachine) {
   const std::vector<Json> all = play_twin(more_work, {});
   EXPECT_TRUE(all == play_twin(slow_machine, {}));
   expect_only_the_place(all);
+  EXPECT_OPEN_BUG(1040, answers(all, 9), ElementsAre("slower skew 3"));
 
   EXPECT_THAT(answers(play_twin(more_work, {.records = true}), 9), ElementsAre("slower skew 3"));
   const Json counted = play_twin(slow_machine, {.records = true}).back()["verdict"];

@@ -1,5 +1,6 @@
 #include "analysis/judge/checkpoints.hpp"
 
+#include "analysis/judge/confirmation.hpp"
 #include "analysis/slice/outside.hpp"
 
 namespace holdup::analysis {
@@ -56,6 +57,13 @@ void take_upload(const Case& now, Verdict& verdict) {
   }
 }
 
+// A new suspect is named, and the job is not yet known to have lost time under it.
+bool has_only_a_lead(const Case& now, const Verdict& verdict) {
+  if (verdict.findings.empty() || verdict.falls_behind) return false;
+  const Finding& named = verdict.findings.front();
+  return !is_standing(named) && !named.certain && !was_confirmed(now, named);
+}
+
 // The job says how many have failed in a row, so nothing is learnt or remembered.
 void take_failures(const Case& now, Verdict& verdict) {
   const auto failed = [](const WorkerFacts& worker) { return worker.vitals.failed_checkpoints.value_or(0); };
@@ -69,7 +77,12 @@ void take_failures(const Case& now, Verdict& verdict) {
     finding.culprit = {.kind = Trouble::slow_dependency, .op = finding.op};
     finding.cause = Cause::blocked;
   }
+  if (!has_only_a_lead(now, verdict)) return name_or_note(finding, verdict);
+  // The lead stays in the report, where it may yet be confirmed and come first.
+  const Finding lead = verdict.findings.front();
+  verdict.findings.clear();
   name_or_note(finding, verdict);
+  verdict.second = lead;
 }
 
 }  // namespace

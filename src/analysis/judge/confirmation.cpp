@@ -59,7 +59,9 @@ Ratio loss_under(const Case& now, const Verdict& verdict, const Finding& finding
   const bool leads = &finding == verdict.findings.data();
   if (finding.evidence.measure == "failed_checkpoints") return finding.evidence.value >= kHarmfulFailures ? kOne : 0;
   if (finding.guessed || (leads ? verdict.in_recess || is_only_scaled_down(verdict) : finding.has_shrunk())) return 0;
-  if (finding.certain || (leads && verdict.falls_behind)) return kOne;
+  // A job that is only now getting up to speed has not shown its capacity yet.
+  const bool warms_up = now.before.age < kLasting && symptom.throughput >= kNotable;
+  if (finding.certain || (leads && verdict.falls_behind && !warms_up)) return kOne;
   if (only_waited(now, finding)) return 0;
   // Nothing but the harm itself bears it out.
   if (finding.culprit.kind == Trouble::unexplained) return std::min(finding.cost, percent(30));

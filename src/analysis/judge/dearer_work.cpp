@@ -32,6 +32,13 @@ Ratio WorkJudge::displaced_share(WorkerId id, const Stage& stage, const Like& li
   return is_newly_slow && gets_fewer ? now_.of_job(scale(stage_on_path_, instance.busy, like.busy), id) : 0;
 }
 
+// Threads that share cores lengthen one another's runs, and those of a job's fullest process by far the most, even if
+// it is hardly slower. So that wait is left to the process's sums (machines.hpp), and the cost is compared without it.
+std::int64_t WorkJudge::most_cost(WorkerId id, const Instance& instance, std::int64_t typical) const {
+  if (shared_waits_[id] == 0) return kMaxAmount;
+  return std::max(typical, scale(typical, times(instance.cost, kOne - shared_waits_[id]), net_cost_));
+}
+
 // An operator that takes little of most instances' time may differ by role: a tree's root adds more often, and only
 // some stages have state to save.
 bool WorkJudge::is_lesser(const Like& like, WorkerId id) const {
@@ -50,7 +57,8 @@ bool WorkJudge::has_another_role(const std::string& op, const Stage& stage, Work
 }
 
 void WorkJudge::add_dearer(const std::string& op, const Stage& stage, const Like& like, WorkerId id, bool undecided) {
-  const Instance& instance = stage.instances.at(id);
+  Instance instance = stage.instances.at(id);
+  instance.cost = std::min(instance.cost, most_cost(id, instance, like.cost.typical));
   Sum& sum = dearer_[id];
   // One that is slower by chance, in a few runs, does not share its neighbour's fault.
   const bool chance = like.runs < kManyRuns && instance.cost <= like.cost.limit;
@@ -114,7 +122,7 @@ void WorkJudge::add_dearer(const std::string& op, const Stage& stage, const Like
   // One that was dearer from its stage's first runs may have larger inputs than its records show.
   sum.finding.unlike_work = undecided || smaller || (stage.lessons == 0 && now_.has_past());
   sum.finding.evidence = pauses ? against(like.longest, "pause_us", instance.longest, kMicrosecond)
-                                : against(like.cost, stage.cost_measure(), instance.cost);
+                                : against(like.cost, stage.cost_measure(), stage.instances.at(id).cost);
   if (!pauses && now_.has_past()) sum.finding.evidence.past = times(stage.usual_cost, instance.dearer.usual);
 }
 
@@ -127,7 +135,7 @@ void WorkJudge::add_by_means(const std::string& op, const Stage& stage, const Me
   if (mean.windows < kManyRuns) return;
   const Ratio leeway = now_.accuses(PieceId(id, kNobody)) ? kMarked : kOne;
   const Ratio least = ratio(Means::kBeyondChance, leeway);
-  const Ratio dearer = ratio(mean.cost(), means.cost.typical);
+  const Ratio dearer = ratio(std::min(mean.cost(), most_cost(id, instance, means.cost.typical)), means.cost.typical);
   const Ratio taken = ratio(mean.load, means.load.typical);
   const Ratio more = hot_ && hot_->worker == id ? std::max(taken, Means::kBeyondChance) : taken;
   Sum& sum = dearer_[id];

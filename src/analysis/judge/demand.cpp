@@ -2,6 +2,7 @@
 
 #include "analysis/judge/doubts.hpp"
 #include "analysis/judge/speeds.hpp"
+#include "analysis/judge/tcp_trouble.hpp"
 
 namespace holdup::analysis {
 namespace {
@@ -26,8 +27,11 @@ const WorkerFacts* find_dispatcher(const Case& now) {
   return dispatcher;
 }
 
+// A fault may hold the job in one stage for far longer than its usual step.
 bool has_run_lately(const Case& now, const Stage& stage) {
-  return stage.lessons > 0 && stage.unseen < kLearning * windows_in(now.before.usual_step);
+  const bool has_a_fault = std::ranges::any_of(now.before.claims, &Claim::is_confirmed);
+  return stage.lessons > 0 &&
+         stage.unseen < kLearning * windows_in(std::max(now.before.usual_step, has_a_fault ? now.step : 0));
 }
 
 // The dispatcher's own operators run in every program.
@@ -94,11 +98,12 @@ bool has_left_its_pace(const Case& now, const Verdict& verdict) {
   return 2 * other > all;
 }
 
-// What a machine is seen to suffer does not depend on the work.
+// What a machine or its network is seen to suffer does not depend on the work.
 bool is_in_a_machine(const Finding& finding) {
   const bool measured =
       finding.cause != Cause::unknown && finding.cause != Cause::more_work && finding.cause != Cause::blocked;
-  return finding.culprit.kind == Trouble::silent_worker || (finding.culprit.kind == Trouble::slow_worker && measured);
+  return finding.culprit.kind == Trouble::silent_worker || is_measured_by_tcp(finding) ||
+         (finding.culprit.kind == Trouble::slow_worker && measured);
 }
 
 bool may_be_lack_of_work(const Verdict& verdict) {
@@ -108,9 +113,7 @@ bool may_be_lack_of_work(const Verdict& verdict) {
 }
 
 void forget_pace(Member& member) {
-  const bool receives = member.receives;
-  static_cast<Habits&>(member) = {};
-  member.receives = receives;
+  static_cast<Habits&>(member) = {.receives = member.receives, .takes_tasks = member.takes_tasks};
 }
 
 // How a machine compares with its like does not depend on the work.
@@ -138,8 +141,9 @@ std::map<std::string, std::int64_t> costs_of_turns(const Past& past) {
   return costs;
 }
 
+// What is usual for its network does not depend on the work.
 Past begin_again(const Case& now) {
-  Past next{.members = now.members, .arrears = now.arrears};
+  Past next{.members = now.members, .arrears = now.arrears, .tcp = now.before.tcp, .suspects = now.before.suspects};
   next.work.turn_costs = costs_of_turns(now.before);
   std::ranges::for_each(next.members, forget_pace);
   keep_machines_costs(now.before, next.members);
@@ -161,7 +165,7 @@ void keep_recent_stages(const Case& now, const Past& measured, Past& next) {
 // The evidence against a machine that was slower than its like before the work changed still holds.
 Verdict with_slow_machines(const Case& now, Verdict verdict, Past next) {
   const auto was_suspect = [&](const Finding& finding) {
-    return finding.culprit.kind == Trouble::slow_worker && !finding.certain &&
+    return (finding.culprit.kind == Trouble::slow_worker || is_measured_by_tcp(finding)) && !finding.certain &&
            std::ranges::any_of(now.before.tracks, [&](const Track& old) { return old.finding().overlaps(finding); });
   };
   std::ranges::copy_if(verdict.next.tracks, std::back_inserter(next.tracks), was_suspect, &Track::finding);

@@ -173,7 +173,10 @@ std::optional<Finding> StageExcess::against_past(const std::string& op, const Li
   const Ratio share = std::min(kOne, finding->excess + share_of_own_waits(op, factor)), part = beyond(factor, kOne);
   const Ratio lengthened = lengthening(stage, share) - explained;
   if (factor < kNotable && lengthened < kAllowance) return std::nullopt;
-  if (like.cost.typical < times(stage.usual_cost, kNotable) && 2 * piled_up(stage, like) > share) return std::nullopt;
+  // The others' few records may have become dearer, and the job does not wait for those.
+  const Instance& busiest = stage.instances.at(finding->witness.first);
+  const std::int64_t cost = std::min(like.cost.typical, ratio(busiest.cost, std::max(kOne, busiest.dearer.usual)));
+  if (cost < times(stage.usual_cost, kNotable) && 2 * piled_up(stage, like) > share) return std::nullopt;
   if (is_part_of_its_operator(op, factor) || is_left_to_stragglers(now_, stage, like)) return std::nullopt;
   const Ratio hidden = times(of_window(like.busy / finding->members), kOffPath) - share;
   finding->excess = finding->fresh = finding->since_start =

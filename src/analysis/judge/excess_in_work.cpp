@@ -64,6 +64,11 @@ Ratio WorkJudge::add_instances(const std::string& op, Stage& stage, const Like& 
   busy.reserve(stage.instances.size());
   for (const auto& [id, instance] : stage.instances) busy.push_back(now_.members[id].busy);
   stage_busy_ = low_median(std::move(busy));
+  std::vector<std::int64_t> net_costs;
+  for (const auto& [id, instance] : stage.instances) {
+    if (instance.cost > 0) net_costs.push_back(times(instance.cost, kOne - shared_waits_[id]));
+  }
+  net_cost_ = low_median(std::move(net_costs));
   stage_on_path_ = 0;
   for (const auto& [id, instance] : stage.instances) stage_on_path_ += instance.on_path;
   Ratio explained = 0;

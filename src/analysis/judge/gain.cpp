@@ -18,14 +18,16 @@ std::optional<Progress> count_progress(const Case& now, const Verdict& verdict, 
   if (now.totals.lacking > 0 || now.seen.spec.shed > 0 || (!flow.worked && usual_of(now, "records") > 0))
     return std::nullopt;
   if (usual == 0) {
-    usual = flow.worked ? usual_of(now, "records")
-                        : kSlicesPerWindow * usual_of(now, verdict.next.job.counts_results ? "results" : "outputs");
+    usual = flow.worked
+                ? latest_usual_of(now, "records")
+                : kSlicesPerWindow * latest_usual_of(now, verdict.next.job.counts_results ? "results" : "outputs");
   }
   if (flow.worked && flow.demand && verdict.next.flow.basis == FlowPast::Basis::demand)
     return Progress{scale(*flow.worked, kOne, 1), scale(*flow.demand, kOne, 1)};
   if (usual == 0) return std::nullopt;
   if (flow.worked) return Progress{scale(*flow.worked, kOne, 1), usual};
-  const std::int64_t results = std::max(now.seen.results().records, now.seen.total(&WorkerSummary::outputs));
+  const std::int64_t results = std::max(times(now.seen.results().records, verdict.symptom.results_counted),
+                                        now.seen.total(&WorkerSummary::outputs));
   return Progress{scale(results, kOne, 1), usual, std::min(verdict.symptom.since_output.value_or(0), kWindowLength)};
 }
 

@@ -141,7 +141,9 @@ Verdict::Health health_of(const Case& now, const Verdict& verdict) {
   if (harm.swings() && times(harm.throughput, kMarked) <= kOne && finding.confirmed) return slower;
   if (verdict.fading) return fine;
   if (lasting_shortfall(now, verdict) > 0) return slower;
-  if (finding.guessed && finding.culprit.kind == Trouble::slow_worker) return unknown;
+  if (finding.guessed &&
+      (finding.culprit.kind == Trouble::slow_worker || finding.culprit.kind == Trouble::silent_worker))
+    return unknown;
   if (finding.certain || finding.has_crept()) return slower;
   // One window that is as good as usual may be chance, but not in a flat-out job's throughput.
   if (symptom.throughput >= kOne && !symptom.latency && now.span == 1) return fine;

@@ -62,9 +62,10 @@ void follow_incident(const Case& now, Verdict& verdict) {
                         incident.finding.culprit.is_accused();
   // A habit that has just passed does not make the next finding one.
   const bool was_a_recess = incident.finding.certain || incident.finding.evidence.measure == "burst_ms";
+  const bool is_beside_its_limit = incident.finding.culprit.by_design && incident.finding.op != finding.op;
   const bool newly_harmed = incident.standing && !is_standing(finding) &&
-                            (is_other || (was_a_recess && incident.calm > 0) || verdict.symptom.is_slower() ||
-                             finding.certain || verdict.falls_behind);
+                            (is_other || is_beside_its_limit || (was_a_recess && incident.calm > 0) ||
+                             verdict.symptom.is_slower() || finding.certain || verdict.falls_behind);
   // A standing finding that an incident had hidden is no part of it.
   const bool uncovered =
       is_standing(finding) && !incident.standing && !incident.finding.overlaps(finding) &&

@@ -58,7 +58,14 @@ void end_lull(Waves& waves) {
   waves.trough = waves.low;
   waves.growth = growth / std::max(waves.windows, 1);
   waves.lull = std::max(waves.lull, waves.since_peak);
-  waves.read = waves.windows = 0;
+  waves.length = std::exchange(waves.windows, 0);
+  waves.read = 0;
+}
+
+// Its capacity is far above that at which the backlog grew, and above its demand. A job whose capacity comes in waves
+// has that in each of them.
+bool has_regained_capacity(const Flow& flow, const Waves& waves) {
+  return flow.drains && waves.windows > 2 * waves.length && flow.worked >= times(waves.read / waves.windows, kGross);
 }
 
 // Input that wavers leaves a job time to gain on it, so only the troughs of its backlog tell whether it keeps up.
@@ -242,6 +249,22 @@ void follow_level(int horizon, Supply& supply) {
   supply.has_slid = beyond(supply.level, supply.usual) >= third;
 }
 
+// Readers that are held back give what the job takes. That says nothing of the other sources, unless those bring too
+// little for their fall to count.
+bool sets_its_own_input(const Case& now, const std::vector<WorkerId>& sources) {
+  if (now.totals.readers.held == 0) return false;
+  bool all_are_held = true;
+  Ratio from_others = 0;
+  for (const WorkerId id : sources) {
+    if (is_held_back(now.seen.workers[id])) continue;
+    const Member& member = now.members[id];
+    all_are_held = false;
+    from_others = bounded(from_others + (member.usual_records > 0 ? member.usual_records : member.usual_sent));
+  }
+  const Ratio read = times(now.totals.readers.records, kOne * kOne);
+  return all_are_held || (!now.before.supply.has_fallen() && from_others < times(read, kAboutFifth));
+}
+
 // With no backlog and no timestamps, a slow fetch and less input record the same events. So a fall by a third is in
 // doubt until it ends, or is accepted. Where the input has been steady, a fall by a sixth is.
 void follow_supply(const Case& now, Verdict& verdict) {
@@ -255,6 +278,10 @@ void follow_supply(const Case& now, Verdict& verdict) {
   }
   const bool is_explained = !verdict.findings.empty() && !is_standing(verdict.findings.front());
   const auto is_whole = [&](WorkerId id) { return now.members[id].is_whole(); };
+  if (sets_its_own_input(now, sources)) {
+    supply.low_for = 0;
+    return;
+  }
   if (is_explained || !now.has_past() || !std::ranges::all_of(sources, is_whole)) return;
   Ratio given = 0;
   Nanos gap = now.step;
@@ -303,6 +330,13 @@ void take_leftover(Verdict& verdict) {
               beyond(left.batch + growth, left.batch), verdict);
 }
 
+// A climb outlasts its last peak by a step, so that a finding does not flicker. But none begins as the backlog drains.
+bool has_turned(const Case& now, const Flow& flow, const Climb& climb) {
+  const Incident& incident = now.before.incident;
+  return flow.drains && climb.since_peak > 0 &&
+         !(incident.goes_on() && incident.finding.evidence.measure == "backlog_growth");
+}
+
 void take_backlog(const Case& now, Verdict& verdict) {
   const Intake intake = now.totals.input;
   Climb& climb = verdict.next.climb;
@@ -312,10 +346,12 @@ void take_backlog(const Case& now, Verdict& verdict) {
   Waves& waves = verdict.next.waves;
   follow_waves(intake, waves);
   const std::int64_t in_hand = scale(intake.read, now.overdue(), kWindowLength);
-  const bool is_steep = climbs(now, intake, climb), swells = waves.keeps_rising() && intake.read > 0;
+  const bool is_steep = climbs(now, intake, climb) && !has_turned(now, verdict.symptom.flow, climb);
+  const bool swells = waves.keeps_rising() && intake.read > 0;
   verdict.falls_behind = is_steep || (swells && waves.rises > 1 && waves.trough - waves.first >= in_hand);
   verdict.may_fall_behind = (climb.is_rising() && !climb.is_next_batch() && kRateSteps * intake.backlog >= in_hand) ||
                             (swells && waves.low - waves.start >= in_hand);
+  if (has_regained_capacity(verdict.symptom.flow, waves)) verdict.falls_behind = verdict.may_fall_behind = false;
   if (leaves_more(intake, verdict.next.leftover)) return take_leftover(verdict);
   if (!verdict.falls_behind) return excuse_less_input(now, intake, verdict);
   const std::optional<std::string> slow_fetch = slow_fetch_of(now, intake.fullest);

@@ -28,13 +28,17 @@ bool began_late(const Case& now) {
   return now.before.lessons == 1 && now.span == 1 && busy >= times(usual, kNotable);
 }
 
-// A young job has not shown its usual while a worker is in a run that its like have already finished.
+// A young job has not shown its usual while its first long tasks go on, or a run that its like have already finished.
 bool awaits_a_first_run(const Case& now) {
   const auto outlasts = [&](const WorkerFacts& worker) {
     const Nanos running = now.seen.running_for(worker);
     return running > std::max(now.step, kPatience) && !worker.tasks.empty() &&
            now.totals.stages.contains(now.seen.ops[worker.last().op]);
   };
+  const auto is_in_a_task = [&](const WorkerFacts& worker) {
+    return !worker.tasks.empty() && now.seen.running_for(worker) > kPatience;
+  };
+  if (!now.has_past() && now.step == 0 && std::ranges::count_if(now.seen.workers, is_in_a_task) > 1) return true;
   return !now.has_past() && now.before.age < kRateSteps && std::ranges::any_of(now.seen.workers, outlasts);
 }
 

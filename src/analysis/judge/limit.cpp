@@ -57,8 +57,10 @@ std::optional<Finding> as_narrow(const Case& now, const std::string& op, const P
   const auto stage = next.stages.find(op);
   if (round == next.work.rounds.end() || stage == next.stages.end()) return std::nullopt;
   const std::int64_t tasks = round->second.tasks;
-  // One of the job's workers deals the tasks.
-  const std::int64_t slots = std::ranges::count_if(now.members, &Member::is_alive) - 1;
+  // Those that have had to do with messages and never with a task deal the tasks, or pass them on.
+  const std::int64_t slots = std::ranges::count_if(now.members, [](const Member& member) {
+    return member.is_alive() && (member.takes_tasks || !(member.receives || member.heard.known));
+  });
   Nanos longest = 0, others = 0;
   for (const WorkerFacts& worker : now.seen.workers) {
     for (const OpUse& use : worker.uses) others += now.seen.ops[use.op] == op ? 0 : use.busy;

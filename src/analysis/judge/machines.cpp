@@ -9,7 +9,7 @@ namespace {
 
 constexpr std::size_t kMachinesKept = 32;
 constexpr std::array kMachineCauses{Cause::paused, Cause::garbage_collection, Cause::cpu_quota, Cause::cpu_contention};
-constexpr std::size_t kQuota = 2;  // its place among those
+constexpr std::size_t kQuota = 2, kQueue = 3;  // their places among those
 // Processes that do the same work on like machines differ by less than this factor from one window to the next.
 constexpr Ratio kStandsOut = percent(125);
 // Work that gets nothing of its core is only known to be very slow.
@@ -102,7 +102,11 @@ class MachineJudge {
   void judge(const std::string& name, const Process& process, std::vector<MachineLoss>& losses) const {
     const auto is_accused = [&](WorkerId id) { return now_.accuses(PieceId(id, kNobody)); };
     const bool accused = std::ranges::any_of(process.workers, is_accused);
-    if (is_alone_ && !accused) return;
+    // The others may have finished their part of a step, and be waiting for it.
+    const auto is_under_test = [&](const Track& track) {
+      return track.finding().by_signs && std::ranges::count(process.workers, track.finding().witness.first) > 0;
+    };
+    if (is_alone_ && !accused && std::ranges::none_of(now_.before.tracks, is_under_test)) return;
     std::optional<MachineLoss> loss = by_losses(name, process, accused ? kNotable : kStandsOut);
     const auto measure = loss ? &MachineTotals::part : &MachineTotals::crowding;
     if (!loss) loss = by_crowding(process.totals, accused ? kOverdue : kLeavesTasks);
@@ -170,6 +174,21 @@ std::vector<MachineLoss> find_machine_losses(const Case& now) {
   std::vector<MachineLoss> losses;
   for (const auto& [name, process] : all) machines.judge(name, process, losses);
   return losses;
+}
+
+std::vector<Ratio> find_shared_waits(const Case& now) {
+  std::vector<Ratio> waits(now.members.size());
+  const std::map<std::string, Process> all = processes_of(now);
+  if (all.empty() || typical_of(all, &MachineTotals::crowding).crowding() < kAllowance) return waits;
+  for (const auto& [name, process] : all) {
+    for (const WorkerId id : process.workers) {
+      MachineTotals own;
+      own.add(now.seen.workers[id]);
+      const Ratio of_others = ratio(process.totals.lost.back() - own.lost.back(), process.totals.busy - own.busy);
+      if (std::min(own.part_for(kQueue), of_others) >= kExplains) waits[id] = std::min(kMostLost, own.part_for(kQueue));
+    }
+  }
+  return waits;
 }
 
 void learn_machines(const Case& now, Past& next) {

@@ -23,6 +23,10 @@ struct MachineLoss {
 
 std::vector<MachineLoss> find_machine_losses(const Case& now);
 
+// For each worker, the part of its busy time in which it waited for a core, if that is much, its process's other
+// workers did so too, and few processes are without such waits; or 0.
+std::vector<Ratio> find_shared_waits(const Case& now);
+
 // For a window in which the job is well.
 void learn_machines(const Case& now, Past& next);
 

@@ -46,7 +46,7 @@ struct Series {
 };
 
 struct JobPast {
-  std::vector<std::int64_t> outputs, messages, at_work, busy;  // in each of the latest slices
+  std::vector<std::int64_t> outputs, messages, at_work, busy, batches;  // in each of the latest slices
   std::map<std::string, Series> series;
   int slow_for = 0;                                          // windows
   int span = 1;                                              // with which the series were measured
@@ -58,11 +58,11 @@ struct JobPast {
   std::map<std::string, std::vector<std::int64_t>> records;  // of some stages, in each of the latest windows
 
   void forget_slices() {
-    outputs = messages = at_work = busy = {};
+    outputs = messages = at_work = busy = batches = {};
     records.clear();
   }
   MSGPACK_DEFINE(outputs, messages, at_work, busy, series, slow_for, span, counts_results, load, batch, cycle,
-                 since_cycle, records)
+                 since_cycle, records, batches)
 };
 
 // The test of whether the job is harmed.
@@ -294,9 +294,10 @@ struct Waves {
   std::int64_t read = 0;                      // likewise
   std::int64_t growth = 0;                    // in a window, between the last two
   int sources = 0;
+  int length = 0;  // windows between the last two
 
   bool keeps_rising() const { return rises > 0 && low > trough && since_peak <= 2 * lull; }
-  MSGPACK_DEFINE(start, peak, low, first, trough, rises, lull, since_peak, windows, read, growth, sources)
+  MSGPACK_DEFINE(start, peak, low, first, trough, rises, lull, since_peak, windows, read, growth, sources, length)
 };
 
 // What sources that read in batches leave unread after each, since that last stopped growing.

@@ -111,8 +111,9 @@ bool follow_recess(const Case& now, Recess& recess, Verdict& verdict) {
       !finding->cycle.empty() || verdict.falls_behind || is_imposed(*finding))
     return false;
   const int age = std::max(now.before.age - recess.so_far + 1, 1);
-  // A burst of work, as when windows fire, delays results without stopping them.
-  const bool is_burst = culprit.kind == Trouble::slow_operator && finding->cause != Cause::blocked;
+  // A burst of work, as when windows fire, delays results without stopping them. A wait is no work.
+  const bool is_burst = culprit.kind == Trouble::slow_operator && finding->cause != Cause::blocked &&
+                        finding->cause != Cause::cpu_contention;
   const bool stops = finding->certain || verdict.symptom.stopped;
   const bool outweighs = stops && recess.is_burst && !recess.habitual && recess.length > 0 && finding->op != recess.op;
   if ((recess.first == 0 && (stops || is_burst)) || outweighs)

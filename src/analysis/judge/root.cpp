@@ -24,6 +24,23 @@ bool is_still_frozen(const Case& now) {
   return stood_still && member.is_whole() && member.is_alive() && worker.total(&WorkerSummary::events) == 0;
 }
 
+// Which of a silent process's workers the others wait for may change, but its silence goes on.
+void keep_silent_root(const Case& now, const Symptom& symptom, std::vector<Finding>& roots) {
+  const Finding& last = now.before.incident.finding;
+  if (!now.before.incident.goes_on() || last.culprit.kind != Trouble::silent_worker || !last.confirmed) return;
+  const Member& member = now.members.at(last.culprit.worker);
+  const auto is_fellow = [&](const Finding& root) {
+    return root.culprit.kind == Trouble::silent_worker && member.process != kNobody &&
+           now.members[root.culprit.worker].process == member.process;
+  };
+  if (member.silent_slices <= kSlicesPerWindow || !member.is_live() ||
+      (roots.empty() ? !symptom.stopped : !is_fellow(roots.front())))
+    return;
+  std::erase_if(roots, [&](const Finding& root) { return root.culprit == last.culprit; });
+  roots.insert(roots.begin(), root_of_waits(Trouble::silent_worker, last.culprit.worker, kNobody,
+                                            member.silent_slices * kSliceLength));
+}
+
 // The quiet sources have given a whole batch, though they may be quiet again by the window's end.
 bool input_came(const Case& now) {
   const std::optional<Finding>& root = now.before.root;
@@ -50,9 +67,12 @@ bool is_a_sequel(const Case& now, const Finding& root, const Finding& accused) {
          incident.finding.culprit == root.culprit && root.evidence.value * kMillisecond > kTrustAfter * kWindowLength;
 }
 
-bool is_a_victim(const Case& now, const Finding& root, const Verdict& verdict) {
-  return !verdict.findings.empty() && !verdict.fading && is_measured_by_tcp(verdict.findings.front()) &&
-         waits_for_network(now, root, verdict.findings.front());
+bool is_a_victim(const Case& now, Finding root, const Verdict& verdict) {
+  if (verdict.findings.empty() || verdict.fading || !is_measured_by_tcp(verdict.findings.front())) return false;
+  Finding explained = root;
+  find_cause(now, explained);
+  root.cause = explained.cause;
+  return waits_for_network(now, root, verdict.findings.front());
 }
 
 }  // namespace
@@ -76,6 +96,7 @@ void take_root(const Case& now, Verdict& verdict) {
     roots = {*last};
     roots.front().evidence.value += kWindowLength / kMillisecond;
   }
+  keep_silent_root(now, verdict.symptom, roots);
   if (is_still_frozen(now) && (!verdict.symptom.halted.empty() || verdict.symptom.is_slower())) {
     roots = {now.before.incident.finding};
     roots.front().evidence.value += kWindowLength / kMillisecond;

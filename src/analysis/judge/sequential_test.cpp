@@ -4,6 +4,7 @@
 
 #include "analysis/judge/cause.hpp"
 #include "analysis/judge/measures/overtime.hpp"
+#include "analysis/judge/tcp_trouble.hpp"
 #include "analysis/judge/visits.hpp"
 
 namespace holdup::analysis {
@@ -57,9 +58,9 @@ void note_noise(const std::vector<Finding>& suspects, Past& next) {
 }
 
 // What strikes now and then has no usual length to be set beside, and a process's usual loss says little of one
-// thread. Either is as old as the job if it was as bad then.
+// thread. Either is as old as the job if it was as bad then. TCP's trouble is always set beside a better past.
 void discount_start(const Case& now, Track& track, Finding& finding) {
-  if (!finding.is_fitful() && !finding.by_signs) return;
+  if ((!finding.is_fitful() && !finding.by_signs) || is_measured_by_tcp(finding)) return;
   if (now.before.age <= kRateSteps * now.span && now.before.restarts == 0)
     track.first_excess = std::max(track.first_excess, finding.excess);
   if (times(track.first_excess, kMostCredit) >= finding.excess) finding.since_start = 0;
@@ -161,6 +162,18 @@ bool stops_for_long(const Finding& suspect) {
          suspect.cause_part >= kFlatOut;
 }
 
+// The most evidence that a window gives against a worker that has been slow from the start. It may be warming up, and
+// is given the benefit while it or the job gets faster.
+Ratio most_against_standing(const Case& now, const Symptom& symptom, const Finding& sum, const Track& track) {
+  const bool is_young = now.before.age < kMemory && sum.evidence.measure != "pause_us";
+  if (track.accused) return is_young && kManyRuns * sum.slowness < track.slowness ? -kOne : kOne;
+  const bool job_gains = symptom.throughput >= kNotable && sum.cause != Cause::cpu_quota;
+  const bool warms_up = job_gains || (is_young && times(sum.slowness, kNotable) < track.slowness);
+  const Ratio most = warms_up ? 0 : now.before.age < kMemory && !now.has_past() ? kOne / 2 : kOne;
+  // No symptom bears it out, so the window that accuses it must show a cost that matters.
+  return sum.excess < kAboutFifth ? std::min(most, kAlarm - 1 - track.evidence) : most;
+}
+
 void weigh(const Case& now, const Symptom& symptom, const std::vector<const Finding*>& findings, Ratio noise,
            Ratio fellows, Track& track) {
   Finding sum = track.finding();
@@ -197,19 +210,16 @@ void weigh(const Case& now, const Symptom& symptom, const std::vector<const Find
     odds = std::min(odds, ratio(sum.excess + sum.off_path, times(noise, kNoise)));
   }
   Ratio evidence = std::clamp(log_of(odds), -kOne, kOne);
-  // A process that is slow from the start may be warming up, and is given the benefit while it gets faster.
-  if (sum.culprit.kind == Trouble::slow_worker && is_standing(sum) && now.before.age < kMemory && !track.accused) {
-    if (!now.has_past()) evidence = std::min(evidence, kOne / 2);
-    if (times(sum.slowness, kNotable) < track.slowness && sum.evidence.measure != "pause_us")
-      evidence = std::min<Ratio>(evidence, 0);
-  }
-  // No symptom bears out a worker that was always slow, so the window that accuses it must show a cost that matters.
-  if (sum.culprit.kind == Trouble::slow_worker && is_standing(sum) && !track.accused && sum.excess < kAboutFifth)
-    evidence = std::min(evidence, kAlarm - 1 - track.evidence);
+  if (sum.culprit.kind == Trouble::slow_worker && is_standing(sum))
+    evidence = std::min(evidence, most_against_standing(now, symptom, sum, track));
   // While a backlog is worked off, the harm is that of the fault that left it. All are flat out, and unevenly so.
   if (symptom.recovers && !track.accused &&
       (sum.culprit.kind == Trouble::skew ||
        (sum.culprit.kind == Trouble::slow_worker && sum.slowness < log_of(kGross))))
+    evidence = std::min<Ratio>(evidence, 0);
+  // A job that is flat out and faster than usual has lost nothing to threads that wait somewhat longer for a core.
+  if (!track.accused && now.is_flat_out() && symptom.throughput >= kNotable && sum.cause == Cause::cpu_contention &&
+      sum.slowness < log_of(kOverdue))
     evidence = std::min<Ratio>(evidence, 0);
   // The input is worked through, and no result comes out. A place with most of its time to spare is not why.
   if (!track.accused && symptom.of_outputs == 0 && symptom.of_records >= kFlatOut && sum.evidence.in_thousandths() &&

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "analysis/judge/cause.hpp"
+#include "analysis/judge/measures/series.hpp"
 #include "analysis/judge/overruns.hpp"
 #include "analysis/judge/visits.hpp"
 #include "base/limits.hpp"
@@ -138,11 +139,20 @@ void note_unrest(const Case& now, const Stage& before, Stage& stage) {
 void take_means(const Case& now, Stage& stage) {
   const bool streams = is_in_a_stream(now, stage);
   const Ratio unrest = stage.counts_records && (now.span == 1 || streams) ? stage.unrest : 0;
-  stage.restless = unrest >= log_of(kNotable) &&
-                   (stage.restless || (!now.keeps_up && (streams || Like(stage).runs >= kManyRuns * kRateSteps)));
+  // One instance that is overrun makes a job fall behind, and leaves the others their time to spare.
+  const auto is_flat_out = [&] {
+    const Like like(stage);
+    return (streams || like.runs >= kManyRuns * kRateSteps) &&
+           (usual_of(now, "ended") < kOne || of_window(like.median_busy) >= kAlike);
+  };
+  stage.restless = unrest >= log_of(kNotable) && (stage.restless || (!now.keeps_up && is_flat_out()));
+  const Incident& incident = now.before.incident;
+  const bool froze = incident.goes_on() && incident.finding.culprit.kind == Trouble::silent_worker;
   for (auto& [id, instance] : stage.instances) {
     std::optional<Mean>& mean = instance.mean;
-    if (unrest < log_of(kNotable) / kManyRuns) {
+    // The run in which a machine was frozen says nothing of its speed afterwards.
+    if (unrest < log_of(kNotable) / kManyRuns ||
+        (froze && now.share_a_machine({id, kNobody}, {incident.finding.culprit.worker, kNobody}))) {
       mean.reset();
     } else if (mean || instance.load > 0) {
       const auto [busy, load, before, lags] = mean.value_or(Mean());

@@ -74,6 +74,18 @@ class Stall : WaitGraph {
     return std::ranges::any_of(kinds, [this](auto kind) { return !(this->*kind)().empty(); });
   }
 
+  // A long wait for an outside system may end in the name of one of the job's processes, as a shuffle's fetch does.
+  std::set<std::string_view> asked_processes() const {
+    std::set<std::string_view> names;
+    for (const WorkerId id : workers_) {
+      if (seen_.running_for(seen_.workers[id]) < kPatience) continue;
+      const std::string_view system = split_op(seen_.ops[last(id).op]).system;
+      if (const std::size_t space = system.rfind(' '); space != system.npos && !system.ends_with(' '))
+        names.insert(system.substr(space + 1));
+    }
+    return names;
+  }
+
   // A worker that has only lost its telemetry is still heard from, and nobody waits long for it.
   std::vector<Finding> silent() const {
     // Those that send only to others in their process are heard from through them.
@@ -86,6 +98,7 @@ class Stall : WaitGraph {
     const std::set<WorkerId> late = find_late(now_, symptom_);
     const bool present_explain_it = !seen_.spec.quiet.empty() && has_a_root_in_sight();
     const bool mostly_missing = now_.mostly_missing();
+    const std::set<std::string_view> asked = asked_processes();
     std::array<std::vector<Finding>, 3> found;  // by how sure it is
     for (const WorkerId id : workers_) {
       const Member& member = now_.members[id];
@@ -99,7 +112,8 @@ class Stall : WaitGraph {
           ended_the_rest || halted(id) || misses_outputs(id) ||
           (member.heard.known && member.heard.since() >= now_.overdue(member.heard.usual()) && !mostly_missing);
       const auto waited = awaited_.find(id);
-      const bool awaited = waited != awaited_.end() && 2 * waited->second >= now_.step;
+      const bool awaited =
+          (waited != awaited_.end() && 2 * waited->second >= now_.step) || asked.contains(member.names.process);
       // What it sent before may still be read for a while.
       const bool heard = is_heard(member) || running.contains(member.process);
       const bool stopped_with_it = halted(id) && std::abs(silence - symptom_.halted_for) < kPatience;
@@ -117,13 +131,14 @@ class Stall : WaitGraph {
     return found[0].empty() ? found[1] : found[0];
   }
 
-  // Nobody waits for them, so only time shows that they are gone, as it does of a whole job.
+  // Nobody waits for them, so they may only have lost their telemetry. They are a lead until time shows more.
   std::vector<Finding> lost_pipelines() const {
     std::vector<Finding> found;
     for (const WorkerId id : find_lost_pipelines(now_)) {
       const Nanos silence = now_.members[id].silent_slices * kSliceLength;
-      if (silence >= kLasting * kWindowLength)
-        found.push_back(root_of_waits(Trouble::silent_worker, static_cast<int>(id), kNobody, silence));
+      if (silence < kPatience + kWindowLength || seen_.is_among(seen_.spec.late, id)) continue;
+      found.push_back(root_of_waits(Trouble::silent_worker, static_cast<int>(id), kNobody, silence));
+      found.back().guessed = silence < kLasting * kWindowLength;
     }
     return found;
   }

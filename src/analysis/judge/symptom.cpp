@@ -146,10 +146,12 @@ Symptom measure_symptom(const Case& now, Past& next) {
   measure_speed(now, next, symptom);
   const bool drains = symptom.flow.drains && next.flow.basis == FlowPast::Basis::demand && now.span == 1 &&
                       times(symptom.throughput.value_or(kOne), kNotable) >= kOne;
-  symptom.recovers = drains || (!symptom.flow.demand && next.flow.queued <= now.before.flow.queued &&
-                                now.before.harmed && symptom.throughput >= kGross && symptom.is_slower());
-  // Where shedding hides the rates, results that come ever sooner show that a backlog is being worked off.
   const Results results = now.seen.results();
+  // More records than usual are a flood, and no recovery, while their results come ever later.
+  symptom.recovers = drains || (!symptom.flow.demand && results.mean_latency <= now.before.harm.latency &&
+                                next.flow.queued <= now.before.flow.queued && now.before.harmed &&
+                                symptom.throughput >= kGross && symptom.is_slower());
+  // Where shedding hides the rates, results that come ever sooner show that a backlog is being worked off.
   symptom.recovers |= !shows_rates(now) && now.before.harmed && symptom.is_slower() && results.timed > 0 &&
                       results.mean_latency + kFlushWait <= now.before.harm.latency;
   // Only records, or calls to an outside system, show that a job which sends less is still at the same work.

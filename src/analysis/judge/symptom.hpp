@@ -33,6 +33,7 @@ struct Symptom {
   bool counted = false;                         // its throughput is of records, and not of outputs or messages
   bool told_latency = false;                    // its outputs say so themselves
   std::optional<Ratio> of_records, of_outputs;  // the rates of a stream's input and of outputs, times the usual
+  Ratio results_counted = kOne;                 // the part of the told results that its throughput is of
   Flow flow;
   bool keeps_up = false;        // over whole batches, it has time to spare and does all that it is given
   bool has_more_input = false;  // and a record costs no more than usual

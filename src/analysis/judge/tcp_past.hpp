@@ -27,6 +27,10 @@ struct PairPast {
                  lessons)
 };
 
+inline Ratio loss_on(const PairPast& pair, std::size_t way) {
+  return std::min(kOne, ratio(pair.resent[way], pair.segments[way]));
+}
+
 // By the keys of pairs_of_hosts. In a job of many hosts, it has the pairs in trouble and those that are usually
 // slowest.
 using TcpPast = std::map<std::uint32_t, PairPast>;

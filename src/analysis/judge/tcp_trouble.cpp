@@ -15,9 +15,6 @@ constexpr Ratio kFarMilder = percent(800);
 // With data going only one way, this much of a round trip may be an acknowledgement that the receiver held back.
 constexpr Nanos kHeldAcknowledgement = 50 * kMillisecond;
 
-Ratio loss_on(const PairPast& pair, std::size_t way) {
-  return std::min(kOne, ratio(pair.resent[way], pair.segments[way]));
-}
 Ratio loss_between(const PairPast& pair) { return std::max(loss_on(pair, 0), loss_on(pair, 1)); }
 
 struct JudgedPair {
@@ -153,11 +150,14 @@ class TcpPlacer {
     const WorkerId end = claim_of(way.to) > claim_of(way.from) ? way.to : way.from;
     const std::ptrdiff_t there = count_at(troubled_, end), elsewhere = std::ssize(troubled_) - there;
     const std::ptrdiff_t clear_there = count_at(clear_, end), clear_elsewhere = std::ssize(clear_) - clear_there;
+    const Culprit host{.kind = Trouble::slow_network, .host = host_name(end)};
+    // A host that was only a guess does not outlast a window in which another of its pairs is clear.
+    const bool stays = elsewhere == 0 && is_accused(end) && (clear_there == 0 || was_sure(host));
     if (elsewhere > 0 && std::ssize(troubled_) >= kManyRuns * std::ssize(clear_)) {
       finding.culprit = {Trouble::slow_network};
       take_ways([](const JudgedPair&) { return true; }, finding);
-    } else if ((there > 1 && there > clear_there) || (elsewhere == 0 && is_accused(end))) {
-      finding.culprit = {.kind = Trouble::slow_network, .host = host_name(end)};
+    } else if ((there > 1 && there > clear_there) || stays) {
+      finding.culprit = host;
       finding.guessed = clear_elsewhere <= elsewhere && !was_sure(finding.culprit);
       take_ways([&](const JudgedPair& pair) { return ends_at(pair, end); }, finding);
       finding.both_ways = loses_at(end, &HostWay::from) && loses_at(end, &HostWay::to);
@@ -250,6 +250,17 @@ const Finding* backed_off_network(const Case& now, const Symptom& symptom, std::
   return nullptr;
 }
 
+// Half of the harm has newly gone to more work, or to a machine that keeps a worker from running. The harm of such a
+// fault outlasts it a little, so one that stands accused counts too.
+bool is_explained_on_machines(const Case& now, std::span<const Finding> suspects, Ratio harm) {
+  const auto explains = [&](const Finding& suspect) {
+    return !suspect.culprit.in_network() && suspect.cause != Cause::unknown && suspect.cause != Cause::blocked &&
+           !is_standing(suspect) && suspect.fresh >= times(harm, kAlike);
+  };
+  const auto has_explained = [&](const Track& track) { return track.accused && explains(track.finding()); };
+  return std::ranges::any_of(suspects, explains) || std::ranges::any_of(now.before.tracks, has_explained);
+}
+
 }  // namespace
 
 void find_tcp_trouble(const Case& now, const Symptom& symptom, std::vector<Finding>& suspects, Past& next) {
@@ -262,7 +273,11 @@ void find_tcp_trouble(const Case& now, const Symptom& symptom, std::vector<Findi
   const bool is_troubled = worst != pairs.end() && worst->is_troubled();
   if (!is_troubled && backed_off == nullptr) return;
   Finding finding = is_troubled ? TcpPlacer(now, pairs, *worst).place() : *backed_off;
-  finding.excess = std::min(finding.excess, std::max(symptom.harm.value_or(0), next.harm.recent));
+  // Time is lost only once, and a round trip this short also comes of a change in the traffic.
+  const bool is_mild = !counts_lost_packets(finding) && finding.evidence.value * kMicrosecond < kScheduling;
+  // A job whose pace is not known cannot show that it is unharmed.
+  const Ratio harm = std::max(symptom.harm.value_or(is_mild ? 0 : kOne), next.harm.recent);
+  finding.excess = is_mild && is_explained_on_machines(now, suspects, harm) ? 0 : std::min(finding.excess, harm);
   if (backed_off != nullptr) finding.excess = std::max(finding.excess, backed_off->excess);
   std::erase_if(suspects, [&](const Finding& other) {
     const auto [from, to] = other.witness;

@@ -33,22 +33,39 @@ bool is_grave(const Finding& network) {
          (network.cause == Cause::packet_loss || network.evidence.value * kMicrosecond >= kScheduling);
 }
 
+// What would break the cycle may be on its way through that network, for as long as TCP can hold it back.
+bool may_break_by_itself(const Case& now, const Finding& deadlock, const Finding& network) {
+  const std::vector<int>& cycle = deadlock.cycle;
+  const auto is_there = [&](int worker) { return is_on_network(now, worker, network); };
+  const auto is_apart = [&](int worker) { return now.members.at(worker).host != now.members.at(cycle.front()).host; };
+  return is_grave(network) && deadlock.evidence.value * kMillisecond < kLongestBackOff &&
+         std::ranges::any_of(cycle, is_there) && std::ranges::any_of(cycle, is_apart);
+}
+
 }  // namespace
 
 bool waits_for_network(const Case& now, const Finding& finding, const Finding& network) {
   const int waiter = finding.witness.first;
-  if (waiter == kNobody || !finding.cycle.empty()) return false;
+  if (waiter == kNobody) return false;
+  if (!finding.cycle.empty()) return may_break_by_itself(now, finding, network);
   const Trouble kind = finding.culprit.kind;
   if (finding.certain) {
     const auto reaches = [&](PieceId way) { return now.share_a_machine(way, finding.witness); };
     const bool awaits_answers = kind == Trouble::starved && now.members.at(waiter).receives;
     return (kind == Trouble::slow_worker || kind == Trouble::stalled || awaits_answers) &&
-           is_off_its_core(now.seen.workers.at(waiter)) && std::ranges::any_of(network.pieces, reaches);
+           (finding.cause == Cause::blocked || is_off_its_core(now.seen.workers.at(waiter))) &&
+           std::ranges::any_of(network.pieces, reaches);
   }
   const bool is_there = is_on_network(now, waiter, network);
   if (const std::vector<WorkerId> servers = servers_of(now, finding); !servers.empty())
     return kind == Trouble::slow_dependency && (is_there || is_on_network(now, static_cast<int>(servers[0]), network));
-  return is_there && finding.culprit.is_accused() && finding.cause == Cause::blocked;
+  // A long run may have been blocked in the window before the one in which it ends.
+  const auto was_blocked = [&](const Track& track) {
+    return finding.cause == Cause::unknown && track.finding().cause == Cause::blocked &&
+           track.finding().overlaps(finding);
+  };
+  return is_there && finding.culprit.is_accused() &&
+         (finding.cause == Cause::blocked || std::ranges::any_of(now.before.tracks, was_blocked));
 }
 
 void put_down_to_network(const Case& now, std::vector<Finding>& suspects) {

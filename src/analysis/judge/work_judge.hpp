@@ -8,6 +8,7 @@
 
 #include "analysis/judge/back_pressure.hpp"
 #include "analysis/judge/excess.hpp"
+#include "analysis/judge/machines.hpp"
 #include "analysis/judge/visits.hpp"
 
 namespace holdup::analysis {
@@ -54,6 +55,7 @@ class WorkJudge {
   bool add(WorkerId id, const Instance& instance, const Contrast& contrast, Sum& sum) const;
 
   Ratio displaced_share(WorkerId id, const Stage& stage, const Like& like) const;
+  std::int64_t most_cost(WorkerId id, const Instance& instance, std::int64_t typical) const;
   bool is_lesser(const Like& like, WorkerId id) const;
   bool has_another_role(const std::string& op, const Stage& stage, WorkerId id);
   void add_dearer(const std::string& op, const Stage& stage, const Like& like, WorkerId id, bool undecided);
@@ -75,11 +77,13 @@ class WorkJudge {
   std::vector<Sum> dearer_{now_.members.size()}, more_{now_.members.size()};
   const bool all_whole_ = std::ranges::all_of(now_.members, &Member::is_whole);
   const bool shows_loads_ = now_.shows_loads();
+  const std::vector<Ratio> shared_waits_ = find_shared_waits(now_);
   std::int64_t live_ = 0;
   Ratio typical_busy_ = 0;
   Ratio shared_slowness_ = 0, typical_looping_ = 0;  // of the stage in hand
   Ratio stage_busy_ = 0;                             // likewise: its typical worker in this window
   Nanos stage_on_path_ = 0;                          // likewise
+  std::int64_t net_cost_ = 0;                        // likewise: a typical one, without the wait for a core
   bool like_have_time_ = false;                      // likewise
   std::optional<HotReceiver> hot_;                   // likewise
   std::map<OpId, std::size_t> roles_;                // its instances by their main operator, once that is needed

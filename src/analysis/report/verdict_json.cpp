@@ -44,6 +44,8 @@ Ratio gain_of(const Case& now, const Verdict& verdict, const Finding& finding) {
   if (finding.certain || !(has_lost_throughput || is_saturated(now)) || verdict.health == Verdict::Health::stopped)
     return 0;
   if (is_verdict && verdict.health == Verdict::Health::fine && !verdict.next.incident.standing) return 0;
+  // Next to nothing was counted, which gives no measure.
+  if (is_verdict && incident.pace <= percent(1)) return 0;
   return ratio(kOne, is_verdict ? verdict.next.incident.pace : kOne - std::min(finding.excess, kFlatOut));
 }
 

@@ -128,6 +128,7 @@ std::vector<Member> update_habits(const Observation& seen, const std::set<std::s
     for (const OpUse& use : worker.uses)
       (fillers.contains(seen.ops[use.op]) ? member.filling : member.busy) += of_window(use.busy);
     member.receives |= worker.total(&WorkerSummary::received) > 0;
+    member.takes_tasks |= !worker.tasks.empty();
     note_groups(worker, member.groups);
     if (learn) note_lengths(seen, worker, usual_step, member);
   }

@@ -57,7 +57,7 @@ struct Rhythm {
 
 struct Habits {
   bool source = false;  // it waits for outside input or a timer, and sends
-  bool receives = false;
+  bool receives = false, takes_tasks = false;
   Rhythm heard, outputs, input, entries;
   int run_ms = 0, wait_ms = 0;              // its longest lately
   int brisk = 0;                            // windows in a row in which it worked, and had no long run or wait
@@ -74,7 +74,7 @@ struct Habits {
             .usual_records = usual_records};
   }
   MSGPACK_DEFINE(source, receives, heard, outputs, input, entries, run_ms, wait_ms, brisk, usual_sent, usual_outputs,
-                 usual_busy, usual_records, groups)
+                 usual_busy, usual_records, groups, takes_tasks)
 };
 
 // Workers may fill their waits with background work, which they run again and again until a message comes. An operator

@@ -22,13 +22,15 @@ std::vector<Member> add_overtime(const Observation& seen, const Past& past, std:
 }
 
 // In long steps every worker is busy for whole windows, and in lock step none has a queue. Where many are flat out, a
-// fault gives them no overtime.
+// fault gives them no overtime. Machines that seldom run out of time still come near it, beside one that has.
 Ratio usual_burst_of(const Past& past, const JobTotals& totals) {
   const std::vector<Ratio>& bursts = past.work.bursts;
   const bool has_time = kLearning * totals.usually_flat_out < totals.workers && windows_in(past.usual_step) == 1;
-  const bool has_bursts = std::ssize(bursts) >= kManyRuns && quantile(bursts, percent(75)) >= kLeastBurst;
-  return totals.workers >= kLeastCrowd && !totals.in_lock_step && has_time && has_bursts ? quantile(bursts, percent(90))
-                                                                                         : 0;
+  const bool has_bursts = quantile(bursts, percent(75)) >= kLeastBurst || totals.most_overtime >= kLeastBurst;
+  const bool is_a_crowd = totals.workers >= kLeastCrowd && !totals.in_lock_step && has_time;
+  return is_a_crowd && has_bursts && std::ssize(bursts) >= kManyRuns
+             ? std::max(percent(1), quantile(bursts, percent(90)))
+             : 0;
 }
 
 // A confirmed fault, and the catching up after it, are no bursts.

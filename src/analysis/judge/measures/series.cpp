@@ -26,6 +26,14 @@ std::optional<Shift> against_past(const Case& now, Symptom& symptom, const std::
 
 std::int64_t usual_of(const Case& now, const std::string& name) { return median(trusted_values(now, name)); }
 
+std::int64_t latest_usual_of(const Case& now, const std::string& name) {
+  std::vector<std::int64_t> past = trusted_values(now, name);
+  const std::int64_t count =
+      std::max<std::int64_t>(kTrustAfter, kMemory / windows_in(std::max(now.before.usual_step, now.before.job.cycle)));
+  if (std::ssize(past) > count) past.erase(past.begin(), past.end() - count);
+  return median(std::move(past));
+}
+
 std::int64_t tapered_mean(std::vector<std::int64_t>& values, std::int64_t count, std::int64_t unit) {
   if (std::ssize(values) > count) values.erase(values.begin(), values.end() - count);
   const std::int64_t size = std::ssize(values);

@@ -19,6 +19,9 @@ std::optional<Shift> against_past(const Case& now, Symptom& symptom, const std::
 
 // The median of a measure's past, or 0.
 std::int64_t usual_of(const Case& now, const std::string& name);
+// The same of about the last kMemory windows. In long steps, the usual lags minutes behind a job that is getting
+// faster.
+std::int64_t latest_usual_of(const Case& now, const std::string& name);
 
 // The mean of the latest `count` values, in `unit`ths. Its ends are tapered, so that it hardly depends on where in a
 // step they fall. Earlier values are dropped.

@@ -12,6 +12,8 @@ namespace {
 constexpr std::size_t kStagesFollowed = 4;
 // A few steps cover any shorter cycle. The gaps between outputs are counted in whole slices.
 constexpr Nanos kLeastCycle = 2 * (kWindowLength - kSliceLength);
+// Batches may be minutes apart, so each is counted as this many.
+constexpr std::int64_t kPerBatch = 1000;
 // A level is known no better than this.
 constexpr Ratio kLeastDrift = percent(8);
 
@@ -107,10 +109,12 @@ void measure_stream(const Case& now, Nanos horizon, FlowPast& past, Symptom& sym
   // To have nothing to do is never its usual.
   if (rate == 0) symptom.measures.erase("records");
   if (!change) return;
-  const Ratio done = std::max(percent(1), ratio(rate + spared, change->usual));
+  // A trickle is too little to measure by.
+  const std::int64_t due = std::max(change->usual - spared, times(change->usual, kExplains));
+  const Ratio done = std::max(percent(1), kOne - ratio(std::max<std::int64_t>(0, change->usual - spared - rate), due));
   symptom.throughput = symptom.of_records = change->factor;
   symptom.shortfall = beyond(kOne, done);
-  symptom.below_worst = ratio(change->least, rate + spared + 1);
+  symptom.below_worst = ratio(change->least, std::max(rate, times(change->usual, done)) + 1);
   // The past's worst windows excuse others like them, but not a pace that stays as low.
   const bool is_chance = change->unusual == kOne && times(now.before.harm.throughput, kMarked) > kOne;
   pace.slower = is_chance ? kOne : std::max(kOne, ratio(kOne, done));
@@ -148,7 +152,8 @@ Ratio records_in_lock_step(const Case& now, Nanos horizon, Past& next, Symptom& 
   Ratio least = kOne;
   for (auto& [op, windows] : past.records) {
     const auto totals = now.totals.stages.find(op);
-    windows.push_back(totals == now.totals.stages.end() ? 0 : totals->second.progress(now.span));
+    windows.push_back(
+        totals == now.totals.stages.end() ? 0 : times(totals->second.progress(now.span), symptom.results_counted));
     const std::int64_t rate = tapered_mean(windows, (horizon + kWindowLength / 2) / kWindowLength, kOne);
     const std::optional<Shift> change = against_past(now, symptom, "records of " + op, rate);
     if (!change || change->usual >= few) least = std::min(least, change ? change->factor : 0);
@@ -156,16 +161,20 @@ Ratio records_in_lock_step(const Case& now, Nanos horizon, Past& next, Symptom& 
   return 2 * counted > now.path.time_at_work() && now.totals.lacking == 0 ? least : 0;
 }
 
-// Batches that are smaller, and come as often as ever, are less input. Larger ones that leave time to spare are more.
-void allow_for_batches(const Case& now, Nanos at_work, JobPast& past, Symptom& symptom, Pace& pace) {
+// Fewer results are less input, unless each batch also takes longer. So a job that has worked off a
+// backlog in large batches has lost nothing. Larger batches that leave time to spare are more input.
+void allow_for_batches(const Case& now, Nanos at_work, const std::optional<std::pair<Shift, Shift>>& batches,
+                       JobPast& past, Symptom& symptom, Pace& pace) {
   if (const Results results = now.seen.results(); results.counted > 0) past.batch = results.records / results.counted;
   const std::optional<Shift> size = against_past(now, symptom, "batch", past.batch);
   if (!size || size->usual <= 1) return;
-  const Ratio smaller = std::clamp(size->factor, percent(1), kOne);
-  pace.slower = std::max(std::min(pace.slower, kOne), times(pace.slower, smaller));
-  pace.rarer = times(pace.rarer, smaller);
-  symptom.shortfall = beyond(times(ratio(kOne, kOne - symptom.shortfall + 1), smaller), kOne);
-  symptom.below_worst = times(symptom.below_worst, smaller);
+  if (batches) {
+    const Shift& longer = batches->second;
+    pace.slower = std::min(pace.slower, std::max(kOne, longer.unusual));
+    pace.rarer = std::min(pace.rarer, longer.unusual);
+    symptom.shortfall = std::min(symptom.shortfall, beyond(longer.factor, kOne));
+    symptom.below_worst = std::min(symptom.below_worst, longer.beyond_worst);
+  }
   symptom.keeps_up = of_window(at_work) < percent(97);
   if (symptom.keeps_up) pace.load = std::max(pace.load, size->factor);
 }
@@ -222,10 +231,11 @@ Ratio growth_of_runs(const Case& now) {
 // and pace wanders, so a job has lost only what all its rates have in its better steps.
 Ratio drift_of(const Case& now, const Symptom& symptom) {
   const bool is_at_capacity = now.is_flat_out() && (now.span > 1 || never_kept_up(now)) && !symptom.keeps_up;
-  if (!is_at_capacity || symptom.flow.short_of_input || now.before.phase.longest > 0) return kOne;
+  const bool followed_demand = symptom.flow.short_of_input || now.before.flow.basis == FlowPast::Basis::demand;
+  if (!is_at_capacity || followed_demand || now.before.phase.longest > 0) return kOne;
   const auto is_progress = [&](const std::string& name) {
     if (symptom.flow.worked) return name == "records";
-    return name == "results" || name == "outputs" || name.starts_with("records of ") ||
+    return name == "results" || name == "outputs" || name == "batches" || name.starts_with("records of ") ||
            (name == "messages" && !symptom.of_outputs);
   };
   Ratio most = 0;
@@ -237,9 +247,27 @@ Ratio drift_of(const Case& now, const Symptom& symptom) {
   return most > 0 && beyond(kOne, most) >= kLeastDrift ? most : kOne;
 }
 
-void add_slices(const Case& now, JobPast& past) {
+// A step is larger only as far as it is on most workers. One that alone has more to do gains the job nothing, as the
+// others wait for it. This is the part of the window's results that counts.
+Ratio part_that_counts(const Case& now, Symptom& symptom) {
+  const JobTotals& totals = now.totals;
+  if (totals.step_size == 0) return kOne;
+  const std::int64_t usual = usual_of(now, "step size");
+  const std::int64_t size =
+      usual == 0 ? totals.step_size : std::min(totals.step_size, std::max(usual, totals.typical_step_size));
+  return ratio(symptom.measures["step size"] = size, totals.step_size);
+}
+
+void add_slices(const Case& now, Ratio counted, JobPast& past) {
   if (now.seen.results().counted > 0 && !std::exchange(past.counts_results, true)) past.outputs.clear();
-  count_slices(now, results_in, &Member::usual_outputs, past.outputs,
+  const auto results = [&](const WorkerFacts& worker, const WorkerSummary& slice) {
+    return times(results_in(worker, slice), counted);
+  };
+  count_slices(
+      now, [](const auto&, const WorkerSummary& slice) { return slice.outputs * kPerBatch; }, &Member::usual_outputs,
+      past.batches);
+  if (!now.totals.goes_in_batches()) past.batches.clear();
+  count_slices(now, results, &Member::usual_outputs, past.outputs,
                past.counts_results && std::ranges::any_of(now.members, &Member::is_alive));
   count_slices(
       now, [](const auto&, const WorkerSummary& slice) { return slice.sent + slice.entries; }, &Member::usual_sent,
@@ -264,7 +292,8 @@ bool shows_rates(const Case& now) {
 Pace measure_throughput(const Case& now, Past& next, Symptom& symptom) {
   JobPast& past = next.job;
   const JobTotals& totals = now.totals;
-  add_slices(now.job(), past);
+  symptom.results_counted = part_that_counts(now, symptom);
+  add_slices(now.job(), symptom.results_counted, past);
   Effort effort{horizon_of(now, past)};
   effort.is_uneven = past.cycle > 0 && 2 * past.cycle > steps_of_a_rate(now);
   const Nanos interval =
@@ -290,6 +319,7 @@ Pace measure_throughput(const Case& now, Past& next, Symptom& symptom) {
   auto outputs = measure_rate(now, effort, past.counts_results ? "results" : "outputs", past.outputs, symptom);
   // Outputs that tell no count may stand for graphs of any size, so the tasks' own messages give the pace.
   if (messages && !past.counts_results && next.stall.since_task >= 0 && now.seen.spec.is_elastic()) outputs.reset();
+  const auto batches = measure_rate(now, effort, "batches", past.batches, symptom);
   const bool tells_results = past.counts_results && pace.outputs_suffice && shows_outputs;
   symptom.counted = symptom.flow.worked || tells_results;
   symptom.keeps_up = now.keeps_up;
@@ -303,7 +333,7 @@ Pace measure_throughput(const Case& now, Past& next, Symptom& symptom) {
     if (outputs) pace.rarer = times(ratio(kOne, outputs->first.unusual + 1), std::min(kOne, effort.busy.factor));
     if (tells_results && totals.goes_in_batches() &&
         std::max(now.before.harm.latency, now.seen.results().mean_latency) > 0)
-      allow_for_batches(now, effort.at_work, past, symptom, pace);
+      allow_for_batches(now, effort.at_work, batches, past, symptom, pace);
   }
   symptom.drift = drift_of(now, symptom);
   symptom.has_more_input = symptom.throughput >= kNotable && effort.busy.factor <= times(*symptom.throughput, kNotable);

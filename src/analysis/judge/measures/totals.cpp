@@ -36,7 +36,7 @@ void add_reader(const Observation& seen, const WorkerFacts& worker, ReaderTotals
   ++readers.count;
   readers.records = bounded(readers.records + records);
   readers.resting += has_rested(seen, worker, kCollapsed) ? 1 : 0;
-  readers.held += of_window(worker.total(&WorkerSummary::blocked)) >= kCollapsed ? 1 : 0;
+  readers.held += is_held_back(worker) ? 1 : 0;
   readers.telling += vitals.backlog ? 1 : 0;
   const std::int64_t event_time = vitals.watermark_ms > 0 ? *vitals.watermark_ms : vitals.input_ms.value_or(0);
   if (event_time > 0 && records > 0) readers.event_time_ms = std::min(readers.event_time_ms, event_time);
@@ -88,6 +88,8 @@ bool is_reader(const Member& member, const WorkerFacts& worker) {
   return !member.receives && !member.entries.known && (member.source || member.heard.known || worker.vitals.backlog);
 }
 
+bool is_held_back(const WorkerFacts& reader) { return of_window(reader.total(&WorkerSummary::blocked)) >= kCollapsed; }
+
 // Time in a wait is counted only once that ends.
 bool has_rested(const Observation& seen, const WorkerFacts& worker, Ratio part) {
   return of_window(worker.total(&WorkerSummary::idle)) >= part ||
@@ -96,7 +98,7 @@ bool has_rested(const Observation& seen, const WorkerFacts& worker, Ratio part) 
 
 JobTotals add_up(const Observation& seen, std::span<const Member> members) {
   JobTotals totals;
-  std::vector<Nanos> outputs, entries;
+  std::vector<Nanos> outputs, entries, sizes;
   for (const WorkerId id : seen.ids()) {
     const Member& member = members[id];
     const WorkerFacts& worker = seen.workers[id];
@@ -109,6 +111,8 @@ JobTotals add_up(const Observation& seen, std::span<const Member> members) {
       totals.lacking += member.is_alive() ? 1 : 0;
       continue;
     }
+    if (member.entries.known && worker.results.counted > 0)
+      sizes.push_back(worker.results.records / worker.results.counted);
     if (member.is_alive()) add_time(member, worker, totals);
     if (member.is_alive() && worker.vitals.unanswered_ns > totals.unanswered)
       std::tie(totals.unanswered, totals.longest_asker) = std::pair(*worker.vitals.unanswered_ns, id);
@@ -120,6 +124,8 @@ JobTotals add_up(const Observation& seen, std::span<const Member> members) {
   }
   if (totals.readers.count > 0 && totals.readers.records == 0)
     totals.readers.records = records_from_readers(seen, members);
+  for (const std::int64_t size : sizes) totals.step_size += size / std::ssize(sizes);
+  totals.typical_step_size = low_median(std::move(sizes));
   totals.cycle = std::max(quantile(std::move(outputs), 0), median(std::move(entries)));
   return totals;
 }

@@ -32,6 +32,8 @@ struct ReaderTotals {
   std::int64_t event_time_ms = kMaxAmount;  // of the one that is furthest behind, among those that tell one
 };
 
+bool is_held_back(const WorkerFacts& reader);
+
 // The workers that tell a backlog, be they readers or a driver.
 struct BacklogTotals {
   int count = 0, resting = 0;
@@ -69,6 +71,9 @@ struct JobTotals {
   Ratio most_outputs = 0;   // that one worker usually marks in a window
   Nanos cycle = 0;          // the usual time between two outputs, or between two collectives if that is longer
   bool is_regular = false;  // those outputs have come several times
+
+  // Of workers in lock step that tell their results: those of a mean step, and of a typical worker's.
+  std::int64_t step_size = 0, typical_step_size = 0;
 
   Nanos output_interval() const { return scale(kWindowLength, kOne, most_outputs); }
   // Whether each output ends a batch that a driver dealt out.

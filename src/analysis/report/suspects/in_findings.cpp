@@ -91,11 +91,13 @@ PlaceChange::Level level_of(const Finding& finding) {
 std::optional<PlaceChange> change_in(const Case& now, const Verdict& verdict, const Finding& finding) {
   Whereabouts place = whereabouts_of(now, finding);
   if (place == Whereabouts() && !finding.culprit.in_network()) return std::nullopt;
-  // What a place has always cost is no change, unless it is a machine's.
-  const Ratio standing = finding.culprit.is_accused() ? (finding.excess - finding.fresh) / 2 : 0;
+  // What a place has always cost is no change, unless it is a machine's. A restless stage's hot key is never fresh.
+  const Ratio fresh =
+      finding.culprit.kind == Trouble::skew ? std::max(finding.fresh, finding.since_start) : finding.fresh;
+  const Ratio standing = finding.culprit.is_accused() ? (finding.excess - fresh) / 2 : 0;
   return PlaceChange{.level = level_of(finding),
                      .place = std::move(place),
-                     .excess = std::min(kOne, finding.fresh + finding.off_path + standing),
+                     .excess = std::min(kOne, fresh + finding.off_path + standing),
                      .text = [&] { return tell_of_measure(now, verdict, finding); },
                      .in_network = finding.culprit.in_network(),
                      .silent = finding.culprit.kind == Trouble::silent_worker};

@@ -11,6 +11,7 @@ namespace {
 struct MachineUse {
   Nanos busy = 0, took = 0, due = 0;  // `took` is of whole runs, which usually take `due`
   int workers = 0;
+  Ratio share = 0;  // of the job's time
 };
 
 struct StageUse {
@@ -40,8 +41,10 @@ void add_use(const Case& now, WorkerId id, const OpUse& use, StageUse& stage) {
   MachineUse& sum = stage.machines[now.machine_of(static_cast<int>(id))];
   sum.busy += use.busy;
   ++sum.workers;
-  if (const auto charge = now.path.charges.find({Activity::run, id, use.op}); charge != now.path.charges.end())
+  if (const auto charge = now.path.charges.find({Activity::run, id, use.op}); charge != now.path.charges.end()) {
+    sum.share += now.of_job(charge->second.time, id);
     stage.share = std::min(kOne, stage.share + now.of_job(charge->second.time, id));
+  }
   if (stage.usual == nullptr) return;
   const std::int64_t units = stage.usual->counts_records      ? use.done_records
                              : use.done_runs > use.woken_runs ? use.done_runs - use.woken_runs
@@ -65,7 +68,11 @@ std::optional<PlaceChange> change_in_cost(const std::string& op, const StageUse&
   if (slowness < times(kMarked, stage.usual->by_chance())) return std::nullopt;
   const Nanos usual = stage.usual->usual_cost / 1000;
   const char* unit = stage.usual->counts_records ? "record" : "run";
-  return PlaceChange{PlaceChange::Level::stage, {.op = op}, times(stage.share, beyond(slowness, kOne)), [=] {
+  // The path may lie on a machine that is as quick as ever.
+  Ratio excess = 0;
+  for (const auto& [machine, use] : stage.machines)
+    excess += times(use.share, beyond(use.due > 0 ? std::min(slowness, ratio(use.took, use.due)) : slowness, kOne));
+  return PlaceChange{PlaceChange::Level::stage, {.op = op}, std::min(excess, stage.share), [=] {
                        return fmt::format("{} takes {} as long for each {} as it used to ({}), on most machines.",
                                           stage_phrase(op, "The"), factor(slowness, kOne), unit, duration(usual));
                      }};

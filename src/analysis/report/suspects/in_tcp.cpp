@@ -10,24 +10,31 @@ namespace {
 
 constexpr std::size_t kTroubledPairsKept = 32;
 constexpr std::int64_t kFewResent = 3;
+// A window in which a way sent fewer packets says little of its rate of loss.
+constexpr std::int64_t kManySegments = 500;
 // A lost packet holds up those behind it, so a loss counts as this many times its part of the packets.
 constexpr std::int64_t kLossWeight = 5;
 
 Ratio sending_part(const HostWay& way) { return std::min(kOne, of_window(way.figures.sending_ns)); }
-Ratio lost_part(const HostWay& way) {
-  const segment::TcpFigures& figures = way.figures;
-  return figures.retransmissions < kFewResent ? 0 : std::min(kOne, ratio(figures.retransmissions, figures.segments));
+
+// `lately` has the pair's packets over the last few windows, or is null.
+Ratio lost_part(const HostPair& ways, std::size_t way, const PairPast* lately) {
+  const segment::TcpFigures& figures = ways[way].figures;
+  if (figures.retransmissions < kFewResent) return 0;
+  if (figures.segments < kManySegments && lately != nullptr) return loss_on(*lately, way);
+  return std::min(kOne, ratio(figures.retransmissions, figures.segments));
 }
 
 struct WayTrouble {
   HostWay way;
-  Ratio by_sending = 0, by_loss = 0;
+  Ratio lost = 0, by_sending = 0, by_loss = 0;
   Ratio lately = 0;  // its pair's, as a fading sum
 
-  WayTrouble(const HostWay& measured, const UsualTcp& usual)
+  WayTrouble(const HostWay& measured, Ratio loss, const UsualTcp& usual)
       : way(measured),
+        lost(loss),
         by_sending(sending_part(way) - times(usual.sending, kGross)),
-        by_loss(std::min(kOne, kLossWeight * (lost_part(way) - times(usual.loss, kOverdue)))) {}
+        by_loss(std::min(kOne, kLossWeight * (lost - times(usual.loss, kOverdue)))) {}
   Ratio excess() const { return std::max<Ratio>({0, by_sending, by_loss}); }
 };
 
@@ -55,8 +62,8 @@ std::string tell_of_way(const Case& now, const WayTrouble& worst, const UsualTcp
   return fmt::format("TCP from {} to {} {} {} of {}, against at most {} between any two hosts before.{}",
                      now.seen.workers[worst.way.from].names.host, now.seen.workers[worst.way.to].names.host,
                      is_lossy ? "loses" : "waits for acknowledgements",
-                     in_percent(is_lossy ? lost_part(worst.way) : sending_part(worst.way)),
-                     is_lossy ? "its packets" : "the time", in_percent(is_lossy ? usual.loss : usual.sending),
+                     in_percent(is_lossy ? worst.lost : sending_part(worst.way)), is_lossy ? "its packets" : "the time",
+                     in_percent(is_lossy ? usual.loss : usual.sending),
                      place.host.empty() ? "" : fmt::format(" Other connections of {} are affected too.", place.host));
 }
 
@@ -77,11 +84,14 @@ void add_tcp_change(const Case& now, const Verdict& verdict, SuspectsPast& past,
   UsualTcp most;
   for (auto& [key, lately] : past.troubled_pairs) lately -= (lately + kRateSteps - 1) / kRateSteps;
   for (const auto& [key, ways] : pairs_of_hosts(now.seen)) {
-    WayTrouble& pair = pairs.emplace_back(
-        std::ranges::max(WayTrouble(ways[0], past.tcp), WayTrouble(ways[1], past.tcp), {}, &WayTrouble::excess));
+    const auto known = verdict.next.tcp.find(key);
+    const PairPast* lately = known == verdict.next.tcp.end() ? nullptr : &known->second;
+    const WayTrouble there(ways[0], lost_part(ways, 0, lately), past.tcp);
+    const WayTrouble back(ways[1], lost_part(ways, 1, lately), past.tcp);
+    WayTrouble& pair = pairs.emplace_back(std::ranges::max(there, back, {}, &WayTrouble::excess));
     if (past.tcp.lessons >= kLeastPast) pair.lately = past.troubled_pairs[key] += pair.excess();
-    for (const HostWay& way : ways)
-      most = {std::max(most.sending, sending_part(way)), std::max(most.loss, lost_part(way))};
+    most = {std::max({most.sending, sending_part(ways[0]), sending_part(ways[1])}),
+            std::max({most.loss, there.lost, back.lost})};
   }
   std::vector<std::pair<std::uint32_t, Ratio>> kept(past.troubled_pairs.begin(), past.troubled_pairs.end());
   std::erase_if(kept, [](const auto& entry) { return entry.second < percent(1); });
