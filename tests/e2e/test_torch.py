@@ -105,6 +105,17 @@ def test_an_evaluation_under_fsdp_is_planned_work(shared_cluster: Cluster, tmp_p
     assert marks_of("sharded_evaluation", shared_cluster, tmp_path) == [("evaluation", 0), ("", 0)]
 
 
+def test_a_rollout_does_not_become_planned_work_by_slowing_down(shared_cluster: Cluster, tmp_path: Path) -> None:
+    assert marks_of("rollouts", shared_cluster, tmp_path) == [("evaluation", 0), ("", 0)]
+
+
+def test_a_models_reduction_outlasts_the_backward_pass_of_another(shared_cluster: Cluster) -> None:
+    arguments = [*on_loopback(2), *ADAPTER, ROOT / "tests/data/torch/two_models.py"]
+    Torchrun(arguments, recording("two-models", shared_cluster.address)).finish()
+    ops = [event.get("op") for event in all_events(shared_cluster, "two-models", 2) if event["worker"] == 0]
+    assert [after for op, after in zip(ops, ops[1:]) if op == "backward"] == ["all_reduce"] * 6
+
+
 def test_the_work_of_a_step_grows_no_faster_than_the_number_of_optimizers(shared_cluster: Cluster) -> None:
     arguments = [*on_loopback(1), *ADAPTER, ROOT / "tests/data/torch/optimizer_per_weight.py"]
     output, _ = Torchrun(arguments, recording("per-weight", shared_cluster.address), stdout=subprocess.PIPE).finish()
@@ -206,6 +217,17 @@ for inputs in {"labels": labels, "tokens": tokens}, ((labels, tokens, mask), {})
 """
     counts = subprocess.check_output([python(), "-c", program], env=os.environ | recording("", ""), text=True)
     assert counts.split() == ["200", "200", "200", "0"]
+
+
+def test_a_clips_records_are_its_frames_in_either_layout() -> None:
+    program = """import torch
+from holdup.torch._records import count_records
+for shape in (4, 80, 50), (4, 80, 150), (4, 150, 80):
+    print(count_records(torch.zeros(shape), torch.nn.Conv1d(80, 8, 3)))
+print(count_records(torch.zeros(4, 150, 80), torch.nn.Linear(80, 8)))
+"""
+    counts = subprocess.check_output([python(), "-c", program], env=os.environ | recording("", ""), text=True)
+    assert counts.split() == ["200", "600", "600", "600"]
 
 
 def test_a_failing_scripts_output_files_and_status_are_the_same(shared_cluster: Cluster, tmp_path: Path) -> None:

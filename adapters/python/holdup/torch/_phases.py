@@ -113,14 +113,14 @@ class Phases:
         self._notice_step()
         if phase == FORWARD or not self._saw_forward:  # a teacher may run in a stream beside the student's
             _device.follow(self._rank, weight.device)
-        records = count_records((arguments, keywords))
+        records = count_records((arguments, keywords), part)
         if phase == FORWARD:
             self._batch = records
             self._step += records
             self._saw_forward = True
             self._trained_part = id(part)
         elif id(part) == self._trained_part:
-            self._plans.note_evaluation(EVALUATION)
+            self._plans.note_evaluation(EVALUATION, records)
         self._model = id(module)
         self._begin(phase, records)
         return True

@@ -10,6 +10,8 @@ from holdup.torch._timeline import Timeline
 
 # Passes without gradients that are over sooner are a part of a step, as when a policy acts or a target is computed.
 _SHORTEST_EVALUATION_S = 0.25
+# They stay a part of it however slow they become, unless they get this many times the records.
+_MOST_GROWTH = 2
 
 
 class Plans:
@@ -20,6 +22,9 @@ class Plans:
         self._depth = 0  # of blocks
         self._evaluating_since: float | None = None
         self._is_in_evaluation = False
+        self._records = 0  # of the passes since then
+        self._records_in_a_step = 0  # the most of any such passes that were over soon
+        self._is_short = True
         _planned.markers.append(rank.callback(self.mark))
 
     def mark(self, name: str | None, limit_s: float = 0) -> None:
@@ -29,17 +34,21 @@ class Plans:
             self._evaluating_since, self._is_in_evaluation = None, False
             self._rank.record(Timeline.plan, name, limit_s)
 
-    def note_evaluation(self, name: str) -> None:
+    def note_evaluation(self, name: str, records: int) -> None:
         """The model that the rank trains begins a pass without gradients."""
         if self._depth or self._is_in_evaluation:
             return
         if self._evaluating_since is None:
-            self._evaluating_since = time.monotonic()
-        elif time.monotonic() - self._evaluating_since >= _SHORTEST_EVALUATION_S:
+            self._evaluating_since, self._records = time.monotonic(), 0
+        self._records += max(records, 1)
+        self._is_short = time.monotonic() - self._evaluating_since < _SHORTEST_EVALUATION_S
+        if not self._is_short and self._records > _MOST_GROWTH * self._records_in_a_step:
             self._is_in_evaluation = True
             self._rank.record(Timeline.plan, name, 0)
 
     def note_training(self) -> None:
         if self._is_in_evaluation:
             self._rank.record(Timeline.plan, None, 0)
+        elif self._is_short:
+            self._records_in_a_step = max(self._records_in_a_step, self._records)
         self._evaluating_since, self._is_in_evaluation = None, False

@@ -38,11 +38,12 @@ def elements_of(tensor: Any) -> int:
     return size if isinstance(size, int) else 0
 
 
-def count_records(inputs: Any) -> int:
+def count_records(inputs: Any, first_layer: object = None) -> int:
     """Those of the first tensor with several dimensions, or of a longer vector before it, as a vector may be labels."""
     records = 0
+    channels = vars(first_layer).get("in_channels") if issubclass(type(first_layer), torch.nn.Conv1d) else None
     for tensor in _tensors_in(inputs):
-        records = max(records, own := _records_of(tensor))
+        records = max(records, own := _records_of(tensor, channels))
         if own and torch.Tensor.dim(tensor) > 1:
             break
     return records
@@ -56,10 +57,11 @@ def _tensors_in(inputs: Any, depth: int = 0) -> Iterator[Any]:
             yield from _tensors_in(each, depth + 1)
 
 
-def _records_of(tensor: Any) -> int:
-    """Its tokens, pixels or rows. Unlike samples, those measure work."""
+def _records_of(tensor: Any, channels: int | None) -> int:
+    """Its tokens, pixels or rows. Unlike samples, those measure work. A convolution's `channels` precede its frames."""
     if not (size := elements_of(tensor)) or not (dimensions := torch.Tensor.dim(tensor)):
         return 0
     if not torch.is_floating_point(tensor) or torch.Tensor.is_nested.__get__(tensor) or dimensions == 1:
         return size
-    return size // int(torch.Tensor.size(tensor)[1 if dimensions > 3 else -1])
+    shape = torch.Tensor.size(tensor)
+    return size // int(shape[1 if dimensions > 3 or (dimensions == 3 and shape[1] == channels) else -1])
