@@ -8,7 +8,8 @@ import threading
 import time
 from pathlib import Path
 
-from local_cluster import Cluster
+from local_cluster import Cluster, Json
+from matching import wait_for_event
 
 
 class SlowService(socketserver.ThreadingTCPServer):
@@ -18,6 +19,7 @@ class SlowService(socketserver.ThreadingTCPServer):
 
     def __init__(self, delay_s: float) -> None:
         self.delay_s = delay_s
+        self.answering = threading.Lock()
         service = self
 
         class Handler(socketserver.BaseRequestHandler):
@@ -25,7 +27,8 @@ class SlowService(socketserver.ThreadingTCPServer):
                 with contextlib.suppress(ConnectionError):
                     while self.request.recv(1):
                         time.sleep(service.delay_s)
-                        self.request.send(b"\0")
+                        with service.answering:
+                            self.request.send(b"\0")
 
         super().__init__(("127.0.0.1", 0), Handler)
         self.port = self.server_address[1]
@@ -38,6 +41,21 @@ class SlowService(socketserver.ThreadingTCPServer):
     def __exit__(self, *_: object) -> None:
         self.shutdown()
         self.server_close()
+
+
+def stack_blocked_on(service: SlowService, cluster: Cluster, job: str) -> list[str]:
+    """A sampler reads the stack and then the address, and the thread may move on between the two. So this withholds
+    the answers, and takes a sample of a worker that an earlier one has shown to be blocked."""
+
+    def is_blocked(event: Json) -> bool:
+        return event.get("remote") == service.address
+
+    with service.answering:
+        first = wait_for_event(cluster, job, is_blocked, since=time.time() + 1)
+        later = wait_for_event(
+            cluster, job, lambda each: is_blocked(each) and each["worker"] == first["worker"], first["t"] / 1e9 + 1
+        )
+    return list(later["stack"])
 
 
 def places_with(text: str, cluster: Cluster, job: str, directory: Path) -> set[str]:

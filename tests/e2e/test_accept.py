@@ -4,7 +4,7 @@ from pathlib import Path
 
 from local_cluster import Cluster, Json
 
-SMALL_JOB = ("--virtual", "--workers", 8, "--rate", 5000)
+SMALL_JOB = ("--virtual", "--seed=1", "--workers", 8, "--rate", 5000)
 
 
 def is_harmed(report: Json) -> bool:

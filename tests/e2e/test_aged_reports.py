@@ -10,7 +10,7 @@ def test_a_range_that_begins_among_aged_out_reports_gets_no_all_clear(tmp_path: 
         return min(int(peer.get("/api/v1/jobs").json()["jobs"][0]["first"]) for peer in cluster.peers)
 
     with Cluster(tmp_path, options=["--report-bytes=64KB"]) as cluster:
-        cluster.start("synth", "--virtual", "--job=j", "--workers=32", "--rate=300")
+        cluster.start("synth", "--virtual", "--seed=1", "--job=j", "--workers=32", "--rate=300")
         began: int = cluster.wait_for_report("j")["window"]
         wait_for(lambda: all(peer.reports("j") for peer in cluster.peers), "every peer to have a report")
         wait_for(lambda: first_kept() > began, "a report to age out", 120)
@@ -24,7 +24,7 @@ def test_a_range_that_begins_among_aged_out_reports_gets_no_all_clear(tmp_path: 
 
 
 def test_a_job_that_began_after_a_range_has_lost_none_of_it(cluster: Cluster) -> None:
-    cluster.start("synth", "--virtual", "--job=j", "--workers=2", "--rate=300")
+    cluster.start("synth", "--virtual", "--seed=1", "--job=j", "--workers=2", "--rate=300")
     began = cluster.wait_for_report("j")["window"]
     done = cluster.run("incidents", "--json", "--from", began - 20, "--to", began - 10)
     assert (done.returncode, done.stdout) == (0, "") and "aged out" not in done.stderr

@@ -10,7 +10,7 @@ READERS = 16
 
 
 def test_many_readers_of_a_history_take_little_more_than_one_core(cluster: Cluster) -> None:
-    cluster.play("--job=j", "--virtual", "--workers=400", "--rate=200", "--duration=3s")
+    cluster.play("--job=j", "--virtual", "--seed=1", "--workers=400", "--rate=200", "--duration=3s")
     cluster.wait_for_report("j", lambda report: report["workers"][0].get("ended"))
     peer = cluster.peers[0]
     assert peer.pid and peer.get(job_path("j", "latest"), GZIP).body.startswith(b"\x1f\x8b")

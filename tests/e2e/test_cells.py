@@ -13,7 +13,7 @@ from local_cluster import Cluster, Json, Peer, job_path, make_credentials, wait_
 from test_run import environment, program
 
 JOBS = [f"job-{number}" for number in range(6)]
-LOAD = ("--virtual", "--workers", 4, "--rate", 200)
+LOAD = ("--virtual", "--seed=1", "--workers", 4, "--rate", 200)
 
 
 @pytest.fixture

@@ -17,7 +17,7 @@ from local_cluster import BINARY, Cluster, Json, wait_for
 from matching import wait_for_event
 from selenium import webdriver
 from selenium.webdriver.common.by import By
-from slow_service import SlowService, places_with
+from slow_service import SlowService, places_with, stack_blocked_on
 
 HOT_KEY = "account-5550123"
 RANKS = 4
@@ -64,14 +64,14 @@ def test_an_elastic_python_job_shows_a_key_only_if_asked(
             rank.start()
         try:
             counted = wait_for_event(cluster, "keyed", lambda each: has_hot_key(each.get("keys")))
-            sampled = wait_for_event(cluster, "keyed", lambda each: each.get("remote") == service.address)
             verdict = cluster.wait_for_report("keyed", is_whole)["verdict"] if live else {}
+            stack = stack_blocked_on(service, cluster, "keyed")
         finally:
             barrier.abort()
             for rank in ranks:
                 rank.join()
     assert (counted["worker"], counted["keys"]["heavy"][0].get("key")) == (numbers[-1], HOT_KEY if setting else None)
-    assert sampled["stack"][0].startswith("look_up (test_clues.py:")
+    assert stack[0].startswith("look_up (test_clues.py:")
     if live:
         assert [key["key"] for key in verdict["keys"]] == [label] and verdict["worker"] == numbers[-1]
         assert verdict["remote"] == service.address and verdict["line"].startswith("look_up (test_clues.py:")

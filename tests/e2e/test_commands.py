@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 from local_cluster import BINARY, ROOT, Cluster, Json, free_ports, make_credentials, wait_for
 
-SMALL_JOB = ("--virtual", "--workers", 8, "--rate", 5000)
+SMALL_JOB = ("--virtual", "--seed=1", "--workers", 8, "--rate", 5000)
 ODD_NAME = 'a/b "c" \x1b[2J'
 
 pytestmark = pytest.mark.xdist_group("commands")

@@ -26,7 +26,7 @@ def ask(prometheus: str, query: str) -> list[Json]:
 
 def test_every_query_returns_data_with_the_labels_of_its_legend(cluster: Cluster, prometheus: str) -> None:
     fault = "--fault=straggler:worker=5,factor=4,at=8s"
-    cluster.start("synth", "--job=slow", "--virtual", "--workers=8", "--rate=5000", fault)
+    cluster.start("synth", "--job=slow", "--virtual", "--seed=1", "--workers=8", "--rate=5000", fault)
     targets = [target for panel in DASHBOARD["panels"] for target in panel["targets"]]
     for target in targets:
         for series in wait_for(lambda: ask(prometheus, target["expr"]), target["expr"], 90):

@@ -14,7 +14,7 @@ from local_cluster import BINARY, Cluster, Json, free_ports, job_path, wait_for
 from scripted_peer import ScriptedPeer
 from selenium import webdriver
 
-SMALL_JOB = ("--virtual", "--workers", 8, "--rate", 5000)
+SMALL_JOB = ("--virtual", "--seed=1", "--workers", 8, "--rate", 5000)
 
 
 def why(cluster: Cluster, *options: str) -> Json:

@@ -65,7 +65,7 @@ def export(cluster: Cluster, out: Path, *urls: str) -> bytes:
 
 @pytest.fixture(scope="module")
 def whole(shared_cluster: Cluster, tmp_path_factory: pytest.TempPathFactory) -> bytes:
-    shared_cluster.play("--job=j", "--virtual", "--workers=8", "--duration=3s")
+    shared_cluster.play("--job=j", "--virtual", "--seed=1", "--workers=8", "--duration=3s")
 
     def ended(peer: Peer) -> bool:
         return [job["running"] for job in peer.get("/api/v1/jobs").json()["jobs"]] == [False]

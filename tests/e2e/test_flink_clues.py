@@ -12,7 +12,7 @@ import pytest
 from local_cluster import ROOT, Cluster, Json
 from local_flink import Flink
 from matching import wait_for_event
-from slow_service import SlowService, places_with
+from slow_service import SlowService, places_with, stack_blocked_on
 
 pytestmark = pytest.mark.xdist_group("flink-clues")
 SOURCE = (ROOT / "adapters/flink/jobs/holdup/jobs/Checkout.java").read_text().splitlines()
@@ -69,7 +69,7 @@ def test_the_events_have_the_key_the_line_and_the_service(checkout: Checkout) ->
     checkout.flink.set_faults(email_thousands=1000)
     shows(lambda event: "holdup.jobs.Checkout$Validate.map" + line_of("EMAIL.matcher") in event.get("stack", []))
     checkout.flink.set_faults()
-    stack = shows(lambda event: event.get("remote") == checkout.services[0].address)["stack"]
+    stack = stack_blocked_on(checkout.services[0], checkout.cluster, "checkout")
     assert any(frame.endswith(line_of("getInputStream")) for frame in stack)
 
 

@@ -242,11 +242,13 @@ sys.stdin.read()  # rank 0's is open
     with subprocess.Popen(command, env=environment, stdin=subprocess.PIPE):
         first = bench.cluster.wait_for_report(bench.job, lambda report: any(w.get("ended") for w in report["workers"]))
         later = bench.cluster.wait_for_report(bench.job, lambda report: report["window"] > first["window"] + 1)
+    exited = time.time()
     assert not later["missing"] and [w["worker"] for w in later["workers"] if w.get("ended")] == [1]
+    # A failure takes the rank's end back as its process exits, which may be in the next window.
     last = bench.cluster.wait_for_report(
-        bench.job, lambda report: report["missing"] or all(w.get("ended") for w in report["workers"])
+        bench.job, lambda report: report["missing"] or (not listed and all(w.get("ended") for w in report["workers"]))
     )
-    assert last["missing"] == listed
+    assert last["missing"] == listed and (not listed or last["window"] <= exited)
 
 
 def test_job_runs_without_the_recorder(bench: Bench) -> None:

@@ -10,7 +10,7 @@ from pathlib import Path
 from local_cluster import Cluster, Json, job_path, wait_for
 from local_prometheus import RULES, ask, scraping
 
-SMALL_JOB = ("--virtual", "--workers", 8, "--rate", 5000)
+SMALL_JOB = ("--virtual", "--seed=1", "--workers", 8, "--rate", 5000)
 OWNER = 'pay "ments" {{ $value }} \\ é'
 
 

@@ -13,7 +13,7 @@ from local_cluster import Cluster, wait_for
 from selenium import webdriver
 from selenium.webdriver.common.by import By
 
-SMALL_JOB = ("--virtual", "--workers", 8, "--rate", 5000)
+SMALL_JOB = ("--virtual", "--seed=1", "--workers", 8, "--rate", 5000)
 
 
 def why_once(cluster: Cluster, wanted: Callable[[CompletedProcess[str]], bool]) -> CompletedProcess[str]:

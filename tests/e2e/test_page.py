@@ -16,7 +16,7 @@ from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 
 MARKUP = '</script><img src=x onerror="document.title=1">/é'
-SMALL_JOB = ("--virtual", "--workers", 8, "--rate", 5000)
+SMALL_JOB = ("--virtual", "--seed=1", "--workers", 8, "--rate", 5000)
 
 
 def test_it_names_a_fault_without_a_reload_and_says_when_answers_stop(cluster: Cluster, page: webdriver.Chrome) -> None:
@@ -66,12 +66,13 @@ def test_an_incident_outlives_its_raw_events(tmp_path: Path, page: webdriver.Chr
     with Cluster(tmp_path / "cluster", options=["--segment-bytes", "64MB", "--incident-bytes", "20MB"]) as cluster:
         fault = "straggler:worker=5,factor=4,at=6s,until=10s"
         cluster.run("synth", "--job", "night", *SMALL_JOB, "--duration", "16s", "--fault", fault)
+        cluster.wait_for_report("night", lambda report: all(worker.get("ended") for worker in report["workers"]))
         incident = json.loads(cluster.run("incidents", "--json").stdout)
         # The job takes one window to work off its backlog, and a verdict may linger for two.
         assert incident["to"] - cluster.reports("night")[0]["window"] < 10 + 3
         wait_for(lambda: b"from" in cluster.peers[0].get(job_path("night", "pins")).body, "the onset to be pinned")
         # A larger job of another name would give up its own events first.
-        filler = cluster.start("synth", "--job", "night", "--virtual", "--workers", 12)
+        filler = cluster.start("synth", "--job", "night", "--virtual", "--seed=1", "--workers", 12)
         unpinned = ("--job", "night", "--from", incident["to"] + 2, "--out", tmp_path / "late.bundle")
         wait_for(lambda: "aged out" in cluster.run("export", *unpinned).stderr, "raw events to age out", 120)
         filler.terminate()

@@ -9,7 +9,7 @@ from browser import sees, text_of
 from local_cluster import Cluster, Json, wait_for
 from selenium import webdriver
 
-SMALL_JOB = ("--job=j", "--virtual", "--workers=8", "--rate=1000")
+SMALL_JOB = ("--job=j", "--virtual", "--seed=1", "--workers=8", "--rate=1000")
 
 
 def job_of(cluster: Cluster) -> Json:

@@ -120,14 +120,14 @@ def test_a_relaunch_brings_back_neither_the_old_verdict_nor_its_age(cluster: Clu
 
     def launch(*options: str) -> None:
         old = job()
-        cluster.start("synth", "--job=j", "--virtual", "--rate=2000", "--duration=2s", *options)
+        cluster.start("synth", "--job=j", "--virtual", "--seed=1", "--rate=2000", "--duration=2s", *options)
         while (now := job())["last"] == old["last"]:
             assert not now["running"] or now["overdue"], "the old run's report stands for the new one"
             assert "behind" not in str(cluster.peers[0].get("/api/v1/status").json()["problems"])
             time.sleep(0.02)
         wait_for(lambda: not job()["running"], "the job's end")
 
-    cluster.run("synth", "--job=j", "--virtual", "--workers=4", "--rate=2000", "--duration=2s")
+    cluster.run("synth", "--job=j", "--virtual", "--seed=1", "--workers=4", "--rate=2000", "--duration=2s")
     wait_for(lambda: not job()["running"], "the job's end")
     launch("--workers=3")
     wait_for(lambda: not job()["fresh"], "its last report to grow old")

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from local_cluster import Cluster, Json, Peer, job_path, wait_for
 
-SMALL_JOB = ("--virtual", "--workers", 8, "--rate", 5000)
+SMALL_JOB = ("--virtual", "--seed=1", "--workers", 8, "--rate", 5000)
 QUOTA_BYTES = 400_000
 
 
@@ -30,14 +30,17 @@ def bytes_on_disk(peer: Peer) -> int:
 def test_the_latest_pins_outlive_every_disk(tmp_path: Path) -> None:
     options = ["--segment-bytes", "64MB", "--incident-bytes", str(QUOTA_BYTES)]
     with Cluster(tmp_path / "cluster", options=options) as cluster:
-        faults = [f"--fault=straggler:worker={n},factor=4,at={3 + 5 * n}s,until={6 + 5 * n}s" for n in range(5)]
-        cluster.run("synth", "--job", "night", *SMALL_JOB, "--duration", "29s", *faults)
+        # These workers share a host, so faults that followed each other more closely would be one incident.
+        faults = [f"--fault=straggler:worker={n},factor=4,at={3 + 7 * n}s,until={6 + 7 * n}s" for n in range(5)]
+        cluster.play("--job", "night", *SMALL_JOB, "--duration", "37s", *faults)
+        cluster.wait_for_report("night", lambda report: all(worker.get("ended") for worker in report["workers"]))
         onsets = sorted(json.loads(line)["from"] for line in cluster.run("incidents", "--json").stdout.splitlines())
+        assert len(onsets) == len(faults)
         wait_for(lambda: copies(cluster.peers)[onsets[-1]] == 2, "the last onset to be pinned")
         assert sum(copies(cluster.peers).values()) < 2 * len(onsets), "nothing was evicted"
 
         # A larger job of another name would give up its own events first.
-        cluster.start("synth", "--job", "night", "--virtual", "--workers", 12)
+        cluster.start("synth", "--job", "night", "--virtual", "--seed=1", "--workers", 12)
         unpinned = ("--job", "night", "--from", onsets[-1] + 2, "--out", tmp_path / "late.bundle")
         wait_for(lambda: "aged out" in cluster.run("export", *unpinned).stderr, "raw events to age out", 120)
 

@@ -9,12 +9,12 @@ from pathlib import Path
 from local_cluster import BINARY, ROOT, Cluster, make_credentials, wait_for
 from scripted_peer import JOB, NOW, ScriptedPeer, report
 
-TINY_JOB = ("--job=j", "--virtual", "--workers=2", "--rate=500")
+TINY_JOB = ("--job=j", "--virtual", "--seed=1", "--workers=2", "--rate=500")
 
 
 def test_reports_that_have_aged_out_are_never_skipped_in_silence(tmp_path: Path) -> None:
     with Cluster(tmp_path / "cluster", options=["--report-bytes=64KB"]) as cluster:
-        cluster.start("synth", "--job=j", "--virtual", "--workers=40", "--rate=500")
+        cluster.start("synth", "--job=j", "--virtual", "--seed=1", "--workers=40", "--rate=500")
         first = cluster.wait_for_report("j")["window"]
         wait_for(
             lambda: all(first + 3 < (p.reports("j") or [{"window": 0}])[0]["window"] for p in cluster.peers), "age"

@@ -108,14 +108,16 @@ def test_the_page_finds_workers_by_their_numbers(sparse: Path, tmp_path: Path, p
 def test_a_fed_trace_is_judged_as_analyze_judges_it(sparse: Path, shared_cluster: Cluster, tmp_path: Path) -> None:
     cluster = shared_cluster
     offline = analyze(sparse)
-    assert cluster.run("feed", sparse, "--job", "fed").returncode == 0
+    feed = cluster.start("feed", sparse, "--job", "fed")
+    # The gauge is left out once the last report is old.
+    wait_for(lambda: b'holdup_workers{job_name="fed"} 12\n' in cluster.peers[0].get("/metrics").body, "the gauge")
+    assert feed.wait(120) == 0
     wait_for(lambda: all(len(peer.reports("fed")) == len(offline) for peer in cluster.peers), "all the reports")
     for live, wanted in zip(cluster.reports("fed"), offline):
         for field in "elastic", "missing", "events", "path", "workers", "health":
             assert live[field] == wanted[field]
         assert live["verdict"]["text"] == wanted["verdict"]["text"]
     assert f"worker {STRAGGLER}" in cluster.run("incidents", "--job", "fed").stdout
-    assert 'holdup_workers{job_name="fed"} 12' in cluster.peers[0].get("/metrics").body.decode()
     first = cluster.reports("fed")[0]["window"]
     assert cluster.run("export", "--job", "fed", "--from", first, "--out", tmp_path / "fed.bundle").returncode == 0
     assert holdup("replay", tmp_path / "fed.bundle").returncode == 0

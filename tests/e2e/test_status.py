@@ -7,7 +7,7 @@ from local_cluster import Cluster, wait_for
 
 def test_a_full_budget_is_named_and_the_workers_are_not(tmp_path: Path) -> None:
     with Cluster(tmp_path, options=["--segment-bytes", "8MB"]) as cluster:
-        cluster.start("synth", "--virtual", "--job=j", "--workers=16", "--rate=100000")
+        cluster.start("synth", "--virtual", "--seed=1", "--job=j", "--workers=16", "--rate=100000")
         wait_for(lambda: sum(not report["complete"] for report in cluster.reports("j")) >= 3, "partial reports")
         assert "Degraded" in cluster.run("status").stdout
         for command in ("status", "why"):

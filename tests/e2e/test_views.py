@@ -16,7 +16,7 @@ from selenium import webdriver
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 
-SMALL_JOB = ("--virtual", "--workers", 8, "--rate", 5000)
+SMALL_JOB = ("--virtual", "--seed=1", "--workers", 8, "--rate", 5000)
 HOST = "flink-taskmanager-17.flink.svc"
 PLACE = f"enrich 69/1000 (worker 68) in tm-17 on {HOST}"
 
@@ -213,7 +213,7 @@ def test_every_job_in_trouble_shows_on_every_view(cluster: Cluster, page: webdri
 
 def test_the_verdict_of_a_thousand_workers_needs_few_bytes(cluster: Cluster) -> None:
     """700 kbit/s carries 175 KB in two seconds."""
-    cluster.run("synth", "--job", "j", "--virtual", "--workers", 1000, "--rate", 1000, "--duration", "2s")
+    cluster.run("synth", "--job", "j", "--virtual", "--seed=1", "--workers", 1000, "--rate", 1000, "--duration", "2s")
     window = cluster.wait_for_report("j")["window"]
     path = job_path("j", f"reports?from={window}&limit=1")
     plain, packed = (cluster.peers[0].get(path, {"Accept-Encoding": coding}).body for coding in ("gzip;q=0", "gzip"))

@@ -83,7 +83,14 @@ def main(programs: Path, directory: Path) -> None:
         await_probes(pod, peer)
     assert sorted(each["zone"] for each in peers[0].get("/api/v1/status").json()["peers"]) == ["a", "b", "c"]
 
-    options = ("--job=j", "--virtual", "--workers=8", "--rate=2000", "--fault=straggler:worker=3,factor=4,at=4s")
+    options = (
+        "--job=j",
+        "--virtual",
+        "--seed=1",
+        "--workers=8",
+        "--rate=2000",
+        "--fault=straggler:worker=3,factor=4,at=4s",
+    )
     access = (f"--cluster={cluster}", f"--credentials={credentials / 'job'}")
     job = subprocess.Popen([BINARY, "synth", "--json", *options, *access], stdout=subprocess.PIPE)
     wait_for(lambda: peers[0].reports("j"), "a report")

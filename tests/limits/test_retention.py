@@ -38,7 +38,7 @@ def test_an_export_names_what_it_lacks_and_a_pin_outlives_either_keeper(tmp_path
 
     with Cluster(tmp_path / "cluster", options=["--segment-bytes=16MB"]) as cluster:
         # The pin ends within 13 s, and a store holds about 12 s.
-        job = ("--job=j", "--virtual", "--workers=8", "--rate=80000", "--duration=36s")
+        job = ("--job=j", "--virtual", "--seed=1", "--workers=8", "--rate=80000", "--duration=36s")
         cluster.run("synth", *job, "--fault=straggler:worker=3,factor=4,at=3s,until=6s")
         (pin,) = wait_for(lambda: pins(cluster.peers[0]), "the pin")
         last = cluster.wait_for_report("j", lambda report: report["workers"][0].get("ended"))["window"]
