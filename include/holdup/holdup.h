@@ -183,7 +183,8 @@ enum holdup_sign {
   HOLDUP_UNSTORED_CHECKPOINTS,
   HOLDUP_STATE_NS,
   HOLDUP_UNANSWERED_NS,
-  HOLDUP_HELD_NS
+  HOLDUP_HELD_NS,
+  HOLDUP_PROCESS_CPU_NS
 };
 /* Adds to a holdup_sign in the present slice of a worker that is open in this process. A backlog, a watermark, an
  * upload's or held work's age, an input's time, a request's times and a count of checkpoints are replaced instead. Any

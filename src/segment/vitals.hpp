@@ -32,6 +32,7 @@ struct Vitals {
   Sign throttled_ns;      // its cgroup had used up its CPU quota
   Sign stopped_ns;        // not even the shipper ran, as under SIGSTOP or in a frozen container
   Sign runtime_pause_ns;  // its runtime had paused the job's threads, as a collector does
+  Sign process_cpu_ns;    // all its threads ran, such as a compiler's and a collector's too
   // Of its machine.
   Sign steal_ns;         // the hypervisor withheld its cores, on average over those that it may use
   Sign tcp_segments;     // sent from its network namespace
@@ -91,7 +92,8 @@ inline constexpr auto kSigns = std::to_array<SignField>({{"sampled_ns", &Vitals:
                                                          {"unstored_checkpoints", &Vitals::unstored_checkpoints, true},
                                                          {"state_ns", &Vitals::state_ns},
                                                          {"unanswered_ns", &Vitals::unanswered_ns, true},
-                                                         {"held_ns", &Vitals::held_ns, true}});
+                                                         {"held_ns", &Vitals::held_ns, true},
+                                                         {"process_cpu_ns", &Vitals::process_cpu_ns}});
 
 constexpr std::uint32_t sign_number(Sign Vitals::*member) {
   std::uint32_t number = 0;

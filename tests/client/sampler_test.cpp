@@ -85,6 +85,7 @@ TEST_F(Sampling, FollowsTheThreadThatRecordsAndNotTheOneThatOpened) {
   EXPECT_THAT(vitals.cpu_ns,
               testing::Optional(testing::AllOf(testing::Ge(20 * kMillisecond), testing::Lt(80 * kMillisecond))));
   EXPECT_TRUE(vitals.major_faults);
+  EXPECT_GT(vitals.process_cpu_ns, 90 * kMillisecond) << "it has both threads' time";
 }
 
 TEST_F(Sampling, SaysNothingOfAThreadThatIsSharedOrOfAWorkerThatMoves) {
@@ -150,7 +151,8 @@ TEST_F(Sampling, FindsANewThreadThatTookTheMemoryOfTheOld) {
 TEST_F(Sampling, LeavesUnavailableWhatTheKernelDoesNotKeep) {
   open();
   begin();
-  EXPECT_EQ(sum_of(20), (Vitals{.sampled_ns = 2 * kSecond, .stopped_ns = 0}));
+  const Vitals sum = sum_of(20);
+  EXPECT_EQ(sum, (Vitals{.sampled_ns = 2 * kSecond, .stopped_ns = 0, .process_cpu_ns = sum.process_cpu_ns.value()}));
 }
 
 TEST_F(Sampling, ReadsTheQuotaOfAGroupAboveInVersion2) {

@@ -66,6 +66,7 @@ class Sign(enum.IntEnum):
     STATE_NS = 19
     UNANSWERED_NS = 20
     HELD_NS = 21
+    PROCESS_CPU_NS = 22
 
 
 _RawCounters = c_uint64 * len(Counters._fields)

@@ -1,5 +1,6 @@
 #include "analysis/judge/cause.hpp"
 
+#include "analysis/judge/machines.hpp"
 #include "analysis/slice/outside.hpp"
 
 namespace holdup::analysis {
@@ -207,6 +208,14 @@ void put_down_to_sleep(const Case& now, Finding& finding) {
   finding.cause_part = std::min(kOne, of_window(*blocked));
 }
 
+// Where its process's CPU time is not told, a process that has just been launched may be compiling its code.
+void look_for_own_rival(const Case& now, Finding& finding) {
+  const WorkerId id = finding.witness.first;
+  finding.own_rival |= is_crowded_by_helpers(now, id);
+  const bool is_relaunched = now.before.lessons > now.before.age;
+  finding.warming |= !now.seen.workers.at(id).vitals.process_cpu_ns && now.before.age < kLasting && is_relaunched;
+}
+
 // Whether most of a stage's workers show the finding's cause, and would be about as quick as ever without it.
 bool befalls_whole_stage(const Case& now, const Finding& finding) {
   if (!finding.evidence.measure.starts_with("ns_")) return false;
@@ -344,9 +353,10 @@ std::optional<Nanos> time_stopped(const WorkerFacts& worker, bool or_queued) {
          std::max(queued, signs.throttled_ns.value_or(0));
 }
 
-bool is_short_of_machine(const Case& now, WorkerId id, Nanos lost) {
+bool is_short_of_machine(const Case& now, WorkerId id, Nanos lost, bool or_queued) {
   const WorkerFacts& worker = now.seen.workers[id];
   Losses losses = losses_of(worker);
+  if (!or_queued) losses[kContention].reset();
   if (losses[kContention]) *losses[kContention] -= times(worker.vitals.cpu_ns.value_or(0), now.before.usual_crowding);
   if (auto& stolen = losses[rank_of(Cause::slow_core)]) stolen = std::min(*stolen, most_stolen(worker));
   return std::ranges::any_of(std::span(losses).first(kBlocked), [&](const std::optional<Nanos>& loss) {
@@ -389,6 +399,7 @@ void find_cause(const Case& now, Finding& finding) {
     find_in_worker(now, finding);
   }
   if (kind == Trouble::slow_worker) put_down_to_sleep(now, finding);
+  if (finding.cause == Cause::cpu_contention) look_for_own_rival(now, finding);
   // A stop also falls in outside waits, and so does the wait for a core once the answer has come.
   const std::size_t in_waits = finding.culprit.is_accused() ? kContention + 1 : kOfProcess;
   const bool in_machine =

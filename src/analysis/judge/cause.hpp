@@ -14,7 +14,7 @@ const Finding* lossy_network_at(const Case& now, PieceId piece);
 std::optional<Nanos> time_stopped(const WorkerFacts& worker, bool or_queued);
 
 // Whether a vital sign of its machine accounts for a worker's loss of this much time in the window.
-bool is_short_of_machine(const Case& now, WorkerId id, Nanos lost);
+bool is_short_of_machine(const Case& now, WorkerId id, Nanos lost, bool or_queued = true);
 // Whether it spends far more of its runs off its core than the stage's workers usually do.
 bool is_newly_blocked(const WorkerFacts& worker, const Stage& stage);
 void learn_blocking(const Case& now, const std::string& op, Stage& stage);

@@ -2,6 +2,7 @@
 
 #include "analysis/judge/change_of_pace.hpp"
 #include "analysis/judge/scale.hpp"
+#include "analysis/judge/silences.hpp"
 #include "analysis/judge/unseen_successors.hpp"
 
 namespace holdup::analysis {
@@ -175,6 +176,24 @@ Ratio lasting_shortfall(const Case& now, const Verdict& verdict) {
   return now.is_flat_out() && times(throughput, kGross) <= kOne ? kOne - throughput : 0;
 }
 
+bool is_out_of_the_way(const Case& now, const Finding& finding, const Past& next) {
+  if (finding.culprit.kind != Trouble::slow_worker || finding.certain || next.tracks.size() < 2) return false;
+  const std::vector<Ratio> shares = now.path.worker_shares(now.members.size());
+  const auto share_of = [&](const Finding& suspect) {
+    Ratio share = 0;
+    for (const auto& [worker, receiver] : suspect.pieces)
+      share += receiver == kNobody && worker != kNobody ? shares.at(worker) : 0;
+    return share;
+  };
+  const Ratio own = share_of(finding);
+  const auto has_the_path = [&](const Track& track) {
+    const Finding& other = track.finding();
+    return track.quiet == 0 && other.culprit.is_accused() && !other.overlaps(finding) && other.fresh >= kAboutFifth &&
+           share_of(other) >= std::max(kExplains, kManyRuns * own);
+  };
+  return own < kAllowance && std::ranges::any_of(next.tracks, has_the_path);
+}
+
 bool was_confirmed(const Case& now, const Finding& finding) {
   return std::ranges::any_of(now.before.claims,
                              [&](const Claim& claim) { return claim.is_confirmed() && is_for(claim, finding); });
@@ -187,6 +206,7 @@ void confirm_findings(const Case& now, Verdict& verdict) {
   PassedLeads& passed = verdict.next.passed;
   if (++passed.since_last > kIncidentGap) passed = {};
   count_recoveries(now, verdict.next);
+  const OpenSilence silence = find_open_silence(now, verdict.symptom);
   const auto confirm = [&](Finding& finding) {
     // What the job lost before anything was named goes to what is named first.
     const Ratio unclaimed = claims.empty() && !is_standing(finding) ? now.before.unclaimed : 0;
@@ -202,11 +222,14 @@ void confirm_findings(const Case& now, Verdict& verdict) {
     }
     std::erase_if(earlier, [&](const Claim& before) { return is_for(before, finding); });
     if ((finding.has_shrunk() && is_only_scaled_down(verdict)) || is_change_of_pace(finding)) claim.lost = 0;
-    if (a_missing_worker_may_explain(now, finding)) {
+    const bool is_tested = !finding.certain && finding.culprit.kind != Trouble::silent_worker;
+    const bool yields = (silence.halts && is_tested) ||
+                        (&finding == verdict.findings.data() && is_out_of_the_way(now, finding, verdict.next));
+    if (yields || a_missing_worker_may_explain(now, finding)) {
       claim.lost = std::min(claim.lost, kConfirmed - 1);
     } else if (!claim.is_confirmed()) {
       const bool inherits = (verdict.symptom.recovers && claim.came_later && !finding.certain) ||
-                            only_follows_a_halt(verdict, finding, claim);
+                            only_follows_a_halt(verdict, finding, claim) || (silence.may_explain && is_tested);
       claim.lost = add_loss(claim.lost, inherits ? 0 : loss_under(now, verdict, finding));
       if (is_one_of_the_crowd(passed, claim)) claim.lost = std::min(claim.lost, kConfirmed - 1);
     }

@@ -24,4 +24,7 @@ bool was_confirmed(const Case& now, const Finding& finding);
 // Sets `confirmed` in each of the verdict's findings, and brings `verdict.next.claims` up to this window.
 void confirm_findings(const Case& now, Verdict& verdict);
 
+// Its machine may be ill, but has next to none of the path, while another suspect's new excess has much of it.
+bool is_out_of_the_way(const Case& now, const Finding& finding, const Past& next);
+
 }  // namespace holdup::analysis

@@ -1,5 +1,7 @@
 #include "analysis/judge/lateness.hpp"
 
+#include <functional>
+
 #include "analysis/judge/wait_graph.hpp"
 
 namespace holdup::analysis {
@@ -24,8 +26,8 @@ class LateWaits : WaitGraph {
       quiet[{process, process == kNobody ? id : 0}].push_back(id);
     }
     for (const auto& [process, workers] : quiet) {
-      if (std::ranges::any_of(workers, [this](WorkerId id) { return is_heard_since(id); }) ||
-          std::ranges::none_of(workers, [this](WorkerId id) { return is_missed_since(id); }))
+      const auto any = [&](auto test) { return std::ranges::any_of(workers, std::bind_front(test, this)); };
+      if (!any(&LateWaits::halted_then) && (any(&LateWaits::is_heard_since) || !any(&LateWaits::is_awaited_since)))
         continue;
       for (const WorkerId id : workers) late.erase(id);
     }
@@ -40,14 +42,18 @@ class LateWaits : WaitGraph {
     return heard.known && heard.since() + kLastWords < silence(id);
   }
 
+  bool began_with_silence(WorkerId id, Nanos lasted, Nanos lead) const {
+    return lasted > silence(id) - kSameMoment && lasted < silence(id) + std::max(lead, kSameMoment);
+  }
+
   // A halt counts from the end of the job's last step, which may be a whole step before the worker stopped.
-  bool is_missed_since(WorkerId id) const {
-    const auto began_then = [&](Nanos lasted, Nanos lead) {
-      return lasted > silence(id) - kSameMoment && lasted < silence(id) + std::max(lead, kSameMoment);
-    };
+  bool halted_then(WorkerId id) const {
+    return halted(id) && began_with_silence(id, symptom_.halted_for, now_.before.usual_step + kSliceLength);
+  }
+
+  bool is_awaited_since(WorkerId id) const {
     const auto waited = awaited_.find(id);
-    return (halted(id) && began_then(symptom_.halted_for, now_.before.usual_step + kSliceLength)) ||
-           (waited != awaited_.end() && began_then(waited->second, 0));
+    return waited != awaited_.end() && began_with_silence(id, waited->second, 0);
   }
 };
 

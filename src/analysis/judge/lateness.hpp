@@ -1,9 +1,9 @@
 // In a window that is not sealed, a worker with no events may only be late with them, and must not be accused.
 //
-// It is late until a report lists it too, unless it has plainly stopped. That takes three things: its source has
-// stopped asking for the time, nobody has received from its process since its events ceased, and the workers that are
-// present have missed it from just that moment. No one of them is enough. A source that has only lost its way to the
-// cluster is as quiet, nobody receives from a sink, and a job that halts for another reason misses everyone.
+// It is late until a report lists it too, unless it has plainly stopped: its source has stopped asking for the time,
+// and the workers that are present have missed it from just that moment. Neither is enough. A source that has only lost
+// its way to the cluster is as quiet, and a job that halts for another reason misses everyone. If the job has not
+// halted, nobody may have received from its process since, either. If it has, what is received was in a queue.
 #pragma once
 
 #include "analysis/judge/symptom.hpp"

@@ -29,7 +29,8 @@ ByCause signs_of(const segment::Vitals& signs) {
 
 struct MachineTotals {
   Nanos busy = 0, cpu = 0;
-  ByCause lost{};  // of `busy`
+  Nanos process_cpu = 0;  // with that of the threads that are no workers; or 0
+  ByCause lost{};         // of `busy`
 
   void add(const WorkerFacts& worker) {
     const Nanos own = worker.total(&WorkerSummary::busy);
@@ -43,7 +44,9 @@ struct MachineTotals {
     std::ranges::transform(lost, more, lost.begin(), std::plus());
     busy += own;
     cpu += worker.vitals.cpu_ns.value_or(0);
+    process_cpu = std::max(process_cpu, worker.vitals.process_cpu_ns.value_or(0));
   }
+  Nanos other_threads() const { return std::max<Nanos>(0, process_cpu - cpu); }
   Ratio part() const { return std::min(kMostLost, ratio(std::reduce(lost.begin(), lost.end()), busy)); }
   // The part of the time in which its threads wanted a core that they had none.
   Ratio crowding() const { return std::min(kMostLost, ratio(lost.back(), lost.back() + cpu)); }
@@ -55,15 +58,21 @@ struct Process {
   std::vector<WorkerId> workers;
 };
 
-// Those that were at work. A worker whose process has no name is one by itself.
+// A worker whose process has no name is one by itself.
+std::string process_name(const Case& now, WorkerId id) {
+  const Member& member = now.members[id];
+  return member.process == kNobody ? std::to_string(now.seen.number(id))
+                                   : member.names.host + '\n' + member.names.process;
+}
+
+// Those that were at work.
 std::map<std::string, Process> processes_of(const Case& now) {
   std::map<std::string, Process> all;
   for (const WorkerId id : now.seen.ids()) {
     const Member& member = now.members[id];
     const WorkerFacts& worker = now.seen.workers[id];
     if (!member.is_live() || !member.is_whole() || !worker.vitals.run_queue_ns) continue;
-    Process& process = all[member.process == kNobody ? std::to_string(now.seen.number(id))
-                                                     : member.names.host + '\n' + member.names.process];
+    Process& process = all[process_name(now, id)];
     process.totals.add(worker);
     process.workers.push_back(id);
   }
@@ -80,6 +89,17 @@ MachineTotals typical_of(const std::map<std::string, Process>& all, auto measure
   return totals[quantile_place(std::ssize(totals), percent(25))];
 }
 
+// Its compiler, collector or the like took far more CPU time than those of other processes, and with that it had at
+// least a whole core, and as much as they have.
+bool is_crowded_by_helpers(const Process& process, const std::map<std::string, Process>& all) {
+  const MachineTotals& own = process.totals;
+  if (own.process_cpu == 0) return false;
+  const Nanos more = own.other_threads() - typical_of(all, &MachineTotals::other_threads).other_threads();
+  return more >= times(kWindowLength, kAllowance) &&
+         own.process_cpu >=
+             times(std::max(kWindowLength, typical_of(all, &MachineTotals::process_cpu).process_cpu), kFlatOut);
+}
+
 std::size_t main_cause(const MachineTotals& own, const MachineTotals& typical) {
   std::size_t most = 0;
   for (std::size_t cause = 1; cause < kMachineCauses.size(); ++cause) {
@@ -90,7 +110,8 @@ std::size_t main_cause(const MachineTotals& own, const MachineTotals& typical) {
 
 class MachineJudge {
  public:
-  MachineJudge(const Case& now, const std::map<std::string, Process>& all) : now_(now), is_alone_(all.size() == 1) {
+  MachineJudge(const Case& now, const std::map<std::string, Process>& all)
+      : now_(now), all_(all), is_alone_(all.size() == 1) {
     if (!is_alone_) others_ = typical_of(all, &MachineTotals::part);
     if (!is_alone_) typical_crowding_ = typical_of(all, &MachineTotals::crowding).crowding();
     std::vector<Nanos> cpus;
@@ -142,7 +163,7 @@ class MachineJudge {
     // A rival takes CPU time from a process that has no time to spare, and gives no more to one that has.
     const Nanos full = never_kept_up(now_) ? times(usual.cpu, kFlatOut)
                                            : std::max(times(usual.cpu, kNotable), times(kWindowLength, kFlatOut));
-    loss.own_rival = process.workers.size() > 1 && own.cpu >= full;
+    loss.own_rival = (process.workers.size() > 1 && own.cpu >= full) || is_crowded_by_helpers(process, all_);
     // Some hosts are always somewhat more crowded than others, and a process's own load comes and goes.
     const bool is_new = !loss.own_rival && factor >= times(loss.bias.first, least);
     return is_new || factor >= kGross ? std::optional(loss) : std::nullopt;
@@ -158,6 +179,7 @@ class MachineJudge {
   }
 
   const Case& now_;
+  const std::map<std::string, Process>& all_;
   const MachinePast& past_ = now_.before.work.machines;
   const bool is_alone_;
   MachineTotals others_;
@@ -174,6 +196,13 @@ std::vector<MachineLoss> find_machine_losses(const Case& now) {
   std::vector<MachineLoss> losses;
   for (const auto& [name, process] : all) machines.judge(name, process, losses);
   return losses;
+}
+
+bool is_crowded_by_helpers(const Case& now, WorkerId id) {
+  if (!now.seen.workers.at(id).vitals.process_cpu_ns) return false;
+  const std::map<std::string, Process> all = processes_of(now);
+  const auto own = all.find(process_name(now, id));
+  return own != all.end() && is_crowded_by_helpers(own->second, all);
 }
 
 std::vector<Ratio> find_shared_waits(const Case& now) {

@@ -23,6 +23,9 @@ struct MachineLoss {
 
 std::vector<MachineLoss> find_machine_losses(const Case& now);
 
+// Whether the threads of its process that are no workers account for its wait for a core. It then has no rival.
+bool is_crowded_by_helpers(const Case& now, WorkerId id);
+
 // For each worker, the part of its busy time in which it waited for a core, if that is much, its process's other
 // workers did so too, and few processes are without such waits; or 0.
 std::vector<Ratio> find_shared_waits(const Case& now);

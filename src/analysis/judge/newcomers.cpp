@@ -1,6 +1,7 @@
 #include "analysis/judge/newcomers.hpp"
 
 #include "analysis/judge/cause.hpp"
+#include "analysis/judge/machines.hpp"
 
 namespace holdup::analysis {
 namespace {
@@ -13,6 +14,11 @@ bool has_just_begun(const Case& now, WorkerId id) {
   const Member &member = now.members[id], &before = now.before.members[id];
   return now.has_past() && member.is_alive() && (member.reborn || !before.is_alive()) &&
          !now.accuses(PieceId(id, kNobody));
+}
+
+// Only its process's CPU time tells a rival from its own compiler.
+bool would_wait_for_a_rival(const Case& now, WorkerId id) {
+  return now.seen.workers[id].vitals.process_cpu_ns && !is_crowded_by_helpers(now, id);
 }
 
 // In an elastic job, one that is grossly slow and gets no faster is worth naming, though the job is no slower for it.
@@ -36,7 +42,7 @@ void allow_for_newcomers(const Case& now, const Symptom& symptom, std::vector<Wi
     const Nanos lost = times(now.seen.workers[id].total(&WorkerSummary::busy), std::min(kAlike, worker.slowness));
     const bool is_warm = worker.weight >= kOne && worker.slowness < log_of(kNotable) / 2;
     age += worker.weight > 0 ? 1 : 0;
-    if (worker.finding && !is_short_of_machine(now, id, lost)) {
+    if (worker.finding && !is_short_of_machine(now, id, lost, would_wait_for_a_rival(now, id))) {
       worker.finding->warming = true;
       const bool stays = stays_slow(now, id, age, worker.slowness, next);
       // After a relaunch all are new, and the job's past may have had the same slow worker in it.

@@ -4,9 +4,9 @@
 #include "analysis/judge/confirmation.hpp"
 #include "analysis/judge/dead_links.hpp"
 #include "analysis/judge/doubts.hpp"
-#include "analysis/judge/lateness.hpp"
 #include "analysis/judge/quiet_sources.hpp"
 #include "analysis/judge/rare_tasks.hpp"
+#include "analysis/judge/silences.hpp"
 
 namespace holdup::analysis {
 namespace {
@@ -19,10 +19,10 @@ class Stall : WaitGraph {
 
   std::vector<Finding> find() const {
     if (now_.has_lost_sight()) return {};
-    for (const auto kind :
-         {&Stall::deadlock, &Stall::silent, &Stall::overdue_runs, &Stall::endless_loops, &Stall::named_link,
-          &Stall::absent, &Stall::link_in_line, &Stall::ended_early, &Stall::quiet_sources, &Stall::any_link,
-          &Stall::mismatched, &Stall::idle_blocker, &Stall::lost_pipelines}) {
+    for (const auto kind : {&Stall::deadlock, &Stall::silent, &Stall::overdue_runs, &Stall::endless_loops,
+                            &Stall::named_link, &Stall::absent, &Stall::link_in_line, &Stall::awaited_and_long_silent,
+                            &Stall::ended_early, &Stall::quiet_sources, &Stall::long_silent, &Stall::any_link,
+                            &Stall::mismatched, &Stall::idle_blocker, &Stall::lost_pipelines}) {
       std::vector<Finding> found = (this->*kind)();
       // In what was shed, a source may have sent, or another message may have been lost.
       if (seen_.spec.shed > 0)
@@ -66,69 +66,20 @@ class Stall : WaitGraph {
     return {};
   }
 
-  static bool is_heard(const Member& member) { return member.heard.known && member.heard.since() < kPatience; }
+  std::vector<Finding> silent() const { return silences_.recent; }
+  std::vector<Finding> awaited_and_long_silent() const { return silences_.old_and_awaited; }
+  std::vector<Finding> long_silent() const { return silences_.old; }
 
-  bool has_a_root_in_sight() const {
-    const std::array kinds{&Stall::overdue_runs, &Stall::endless_loops, &Stall::named_link, &Stall::absent,
-                           &Stall::link_in_line};
-    return std::ranges::any_of(kinds, [this](auto kind) { return !(this->*kind)().empty(); });
-  }
-
-  // A long wait for an outside system may end in the name of one of the job's processes, as a shuffle's fetch does.
-  std::set<std::string_view> asked_processes() const {
-    std::set<std::string_view> names;
-    for (const WorkerId id : workers_) {
-      if (seen_.running_for(seen_.workers[id]) < kPatience) continue;
-      const std::string_view system = split_op(seen_.ops[last(id).op]).system;
-      if (const std::size_t space = system.rfind(' '); space != system.npos && !system.ends_with(' '))
-        names.insert(system.substr(space + 1));
+  // For how long the oldest root among the workers that are present has stood.
+  std::optional<Nanos> age_of_root_in_sight() const {
+    for (const auto kind :
+         {&Stall::overdue_runs, &Stall::endless_loops, &Stall::named_link, &Stall::absent, &Stall::link_in_line}) {
+      const std::vector<Finding> found = (this->*kind)();
+      if (!found.empty())
+        return std::ranges::max(found, {}, [](const Finding& f) { return f.evidence.value; }).evidence.value *
+               kMillisecond;
     }
-    return names;
-  }
-
-  // A worker that has only lost its telemetry is still heard from, and nobody waits long for it.
-  std::vector<Finding> silent() const {
-    // Those that send only to others in their process are heard from through them.
-    std::set<int> running;
-    for (const Member& member : now_.members) {
-      if (member.heard_in_silence && is_heard(member) && member.process != kNobody) running.insert(member.process);
-    }
-    const bool has_working = std::ranges::any_of(
-        now_.members, [](const Member& member) { return member.is_live() && member.silent_slices == 0; });
-    const std::set<WorkerId> late = find_late(now_, symptom_);
-    const bool present_explain_it = !seen_.spec.quiet.empty() && has_a_root_in_sight();
-    const bool mostly_missing = now_.mostly_missing();
-    const std::set<std::string_view> asked = asked_processes();
-    std::array<std::vector<Finding>, 3> found;  // by how sure it is
-    for (const WorkerId id : workers_) {
-      const Member& member = now_.members[id];
-      const Nanos silence = member.silent_slices * kSliceLength;
-      if (silence < kPatience || late.contains(id)) continue;
-      if (present_explain_it && seen_.is_among(seen_.spec.quiet, id)) continue;
-      // When a process dies, its engine may end the others. One that had finished before says nothing.
-      const bool ended_the_rest = !has_working && now_.since_end <= member.silent_slices && !member.heard_in_silence &&
-                                  (now_.before.stopped || silence < kRateSteps * kWindowLength);
-      const bool missed =
-          ended_the_rest || halted(id) || misses_outputs(id) ||
-          (member.heard.known && member.heard.since() >= now_.overdue(member.heard.usual()) && !mostly_missing);
-      const auto waited = awaited_.find(id);
-      const bool awaited =
-          (waited != awaited_.end() && 2 * waited->second >= now_.step) || asked.contains(member.names.process);
-      // What it sent before may still be read for a while.
-      const bool heard = is_heard(member) || running.contains(member.process);
-      const bool stopped_with_it = halted(id) && std::abs(silence - symptom_.halted_for) < kPatience;
-      if (heard ? !(awaited && halted(id)) && !stopped_with_it : !awaited && !missed) continue;
-      const Nanos lacked = member.heard.known && !heard ? std::min(silence, member.heard.since()) : silence;
-      found[awaited                                       ? 0
-            : member.heard_in_silence && !stopped_with_it ? 2
-                                                          : 1]
-          .push_back(root_of_waits(Trouble::silent_worker, static_cast<int>(id), kNobody, lacked));
-    }
-    for (std::vector<Finding>& findings : found) doubt_if_cut_off(now_, findings);
-    // Telemetry that stopped long before the job did says nothing of why.
-    if (found[0].empty() && found[1].empty())
-      return named_link().empty() && link_in_line().empty() && overdue_runs().empty() ? found[2] : found[1];
-    return found[0].empty() ? found[1] : found[0];
+    return std::nullopt;
   }
 
   // Nobody waits for them, so they may only have lost their telemetry. They are a lead until time shows more.
@@ -248,6 +199,8 @@ class Stall : WaitGraph {
     }
     return found;
   }
+
+  const Silences silences_ = now_.totals.lacking == 0 ? Silences() : find_silences(*this, age_of_root_in_sight());
 };
 
 }  // namespace

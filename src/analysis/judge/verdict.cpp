@@ -18,6 +18,7 @@
 #include "analysis/judge/restarts.hpp"
 #include "analysis/judge/root.hpp"
 #include "analysis/judge/sequential_test.hpp"
+#include "analysis/judge/silences.hpp"
 #include "analysis/judge/speeds.hpp"
 #include "analysis/judge/suspects.hpp"
 #include "analysis/judge/unseen_successors.hpp"
@@ -34,8 +35,11 @@ constexpr std::size_t kMostListed = 8;
 // after a confirmed one in any case.
 void take_accused(const Case& now, Verdict& verdict) {
   const Symptom& symptom = verdict.symptom;
+  // An early answer tells of such a silence, and leaves the weighing of other leads to the report.
+  const OpenSilence silence = now.seen.spec.quiet.empty() ? OpenSilence() : find_open_silence(now, symptom);
   std::vector<const Track*> accused;
   for (const Track& track : verdict.next.tracks) {
+    if (silence.halts || (silence.may_explain && !was_confirmed(now, track.finding()))) continue;
     const bool was_named = now.before.incident.goes_on() && now.before.incident.finding.overlaps(track.finding());
     if (track.accused && (was_named || !is_usual_spell(track, symptom, verdict.next))) accused.push_back(&track);
   }
@@ -64,8 +68,8 @@ void take_accused(const Case& now, Verdict& verdict) {
     const Ratio weight = (finding.excess + finding.off_path) / (secondary ? 2 : 1);
     const bool has_gross_cause = finding.culprit.kind == Trouble::slow_worker && finding.cause != Cause::unknown &&
                                  finding.slowness >= log_of(kGross);
-    return std::tuple(!finding.culprit.by_design, !yields, track->doubt < kClear / 2, is_new, !finding.has_crept(),
-                      weight * (has_gross_cause ? 2 : 1));
+    return std::tuple(!finding.culprit.by_design, !is_out_of_the_way(now, finding, verdict.next), !yields,
+                      track->doubt < kClear / 2, is_new, !finding.has_crept(), weight * (has_gross_cause ? 2 : 1));
   });
   if (accused.empty()) return;
   verdict.cost = accused.front()->cost;

@@ -16,9 +16,12 @@ constexpr std::size_t kMostOpenThreads = 32;        // descriptors, of the 1,024
 constexpr std::size_t kCoresReadEachWindow = 64;    // the machine's files cost in step with its cores
 constexpr SliceId kMostSlicesOfASample = 10 * 60;   // earlier ones were sealed long ago
 
-Sign major_faults_of_process() {
+// Of all the process's threads, since it began.
+Vitals usage_of_process() {
   rusage usage{};
-  return getrusage(RUSAGE_SELF, &usage) == 0 ? Sign(usage.ru_majflt) : Sign();
+  if (getrusage(RUSAGE_SELF, &usage) != 0) return {};
+  const auto nanos = [](timeval time) { return time.tv_sec * kSecond + time.tv_usec * kMicrosecond; };
+  return {.major_faults = usage.ru_majflt, .process_cpu_ns = nanos(usage.ru_utime) + nanos(usage.ru_stime)};
 }
 
 pid_t thread_of(const Worker& worker) {
@@ -65,11 +68,13 @@ void Sampler::sample(SliceId open, Nanos now, std::span<Worker* const> workers, 
   if (first / stride == open / stride) return;
   const Nanos length = now - std::exchange(sampled_at_, now);
   const bool window_ended = window_of(first) != window_of(open);
+  const Vitals usage = usage_of_process();
   Vitals process{.sampled_ns = length,
                  .throttled_ns = quota_.read(window_ended),
-                 .runtime_pause_ns = paused_(runtime_pauses_.read(now))};
+                 .runtime_pause_ns = paused_(runtime_pauses_.read(now)),
+                 .process_cpu_ns = process_cpu_(usage.process_cpu_ns)};
   Nanos stopped = std::min(stopped_time(process.throttled_ns.value_or(0), window_ended), length);
-  const bool faulted = process_faults_(major_faults_of_process()) != 0;
+  const bool faulted = process_faults_(usage.major_faults) != 0;
   if (window_ended) read_machine(now);
 
   std::vector<Vitals> threads;

@@ -53,7 +53,7 @@ class Sampler {
   MachineMeter machine_;
   TransferMeter transfers_;
   std::optional<ThreadMeter> shipper_;
-  Gain process_faults_, paused_;
+  Gain process_faults_, process_cpu_, paused_;
   std::map<const Worker*, Subject> subjects_;
   SliceId open_ = 0;
   Nanos sampled_at_ = 0, lateness_ = 0;
