@@ -25,7 +25,7 @@ It also runs without the command, as refusing there would only let the others pu
 
 ## Without the command
 
-Nothing on the disks can tell, so the cluster may publish windows again before a late peer arrives. That peer then refuses the ledger for good, says why in `status`, and keeps every file. No order to any peer changes that.
+[A later design](restores-have-an-identity.md) asks running jobs and peers. Nothing on the disks can tell, so the cluster may publish windows again before a late peer arrives. That peer then refuses the ledger for good, says why in `status`, and keeps every file. No order to any peer changes that.
 
 **Cost.** The way out is coarser. The operator moves the peer's `reports` away, and it fetches the cluster's. In a fleet, reports from before the fork that only late peers had are then a gap, though the moved files still hold them.
 I had expected no gap, as some keeper must have been up for the job to go on. A test showed that this keeper's copy can be older than the ledger's. Restoring again with the command loses nothing.

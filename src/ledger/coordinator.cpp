@@ -25,12 +25,14 @@ wire::Task<Done> Coordinator::serve(GiveUp request) {
 void Coordinator::saw_quorum() {
   electing_since_ = loop_.now();
   rounds_ = 0;
+  started_one_ = false;
   next_round_at_ = 0;
   given_up_.clear();
   obstacle_.clear();
 }
 
-wire::Task<std::string> Coordinator::saw_none(std::vector<wire::Address> members, Gossip::Sighting sighting) {
+wire::Task<std::string> Coordinator::saw_none(Roster roster, Gossip::Sighting sighting) {
+  const std::vector<wire::Address>& members = roster.members;
   const auto is_present = [&](const auto& member) { return std::ranges::count(sighting.absent, member) == 0; };
   const bool my_turn = *std::ranges::find_if(members, is_present) == self_;
   std::erase_if(sighting.absent, [this](const wire::Address& member) { return given_up_.contains(member); });
@@ -41,11 +43,13 @@ wire::Task<std::string> Coordinator::saw_none(std::vector<wire::Address> members
     if (!sighting.absent.empty()) co_return fmt::format("waiting for {}", fmt::join(sighting.absent, " and "));
   }
 
-  const bool may_elect = sighting.voters >= majority_of(members.size()) &&
+  const bool may_elect = sighting.voters >= (started_one_ ? 1 : majority_of(members.size())) &&
                          loop_.now() - electing_since_ < kPatience + 4 * backoff(rounds_);
   if (my_turn && !may_elect && loop_.now() >= next_round_at_) {
     try {
-      const std::vector<wire::Address> behind = co_await recover(loop_, network_, members, given_up_, rounds_);
+      const Recovered recovered = co_await recover(loop_, network_, roster, given_up_, rounds_);
+      const std::vector<wire::Address>& behind = recovered.behind;
+      started_one_ = recovered.alone;
       obstacle_.clear();
       // As with backups taken in turn: the latest log no longer counts the lives of the members that wrote the others.
       if (rounds_ >= kRoundsForEveryPair && behind.size() >= majority_of(members.size())) {

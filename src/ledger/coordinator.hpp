@@ -14,7 +14,7 @@ class Coordinator {
 
   void saw_quorum();
   // `sighting` counts this peer among the voters. Returns what the ledger is waiting for, in words.
-  wire::Task<std::string> saw_none(std::vector<wire::Address> members, Gossip::Sighting sighting);
+  wire::Task<std::string> saw_none(Roster roster, Gossip::Sighting sighting);
   // Why its last round failed.
   const std::string& obstacle() const { return obstacle_; }
 
@@ -26,6 +26,7 @@ class Coordinator {
   wire::Network& network_;
   std::set<wire::Address> given_up_;  // during this outage
   int rounds_ = 0;
+  bool started_one_ = false;  // alone, in the last round
   Nanos electing_since_ = 0, next_round_at_ = 0;
   std::string obstacle_;
 };

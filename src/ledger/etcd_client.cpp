@@ -143,7 +143,8 @@ EtcdClient::Head EtcdClient::head() const {
   for (const ProtoReader pair : reply.list(RangeReplyField::pairs)) {
     const Write write = write_of(pair);
     auto written = unpack<Roster>(*write.value);
-    head.roster = {head.roster.ledger, write.revision, std::move(written.members), std::move(written.former)};
+    head.roster = {head.roster.ledger, write.revision, std::move(written.members), std::move(written.former),
+                   written.restore};
   }
   return head;
 }
@@ -187,6 +188,13 @@ void EtcdClient::write_nothing() const { transact(lone_write(kRosterEnd, std::nu
 bool EtcdClient::write_roster(const Roster& roster) const {
   const ProtoWriter unchanged = condition(kRosterKey, roster.version);
   return transact(lone_write(kRosterKey, pack(roster)).bytes(TransactionField::conditions, unchanged)).has_value();
+}
+
+bool EtcdClient::write_restore(const Roster& roster) const {
+  return transact(encode({{}, {{kRestoredKey, pack(roster.restore)}}}, 0)
+                      .bytes(TransactionField::conditions, condition(kRosterKey, roster.version))
+                      .bytes(TransactionField::on_success, operation(kRosterKey, pack(roster))))
+      .has_value();
 }
 
 void EtcdClient::write_witness(const wire::Address& member, const Witness& witness) const {

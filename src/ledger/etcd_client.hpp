@@ -68,6 +68,8 @@ class EtcdClient {
   void write_nothing() const;
   // False if the roster is no longer at the version that `roster` states.
   bool write_roster(const Roster& roster) const;
+  // The same for the first roster of a restore, together with kRestoredKey.
+  bool write_restore(const Roster& roster) const;
   // Passes on every key, and returns the revision that they are of. Linearizable. Throws Damaged, as `head` does.
   // A key that changes meanwhile may be passed on again, with no value if it was deleted.
   Revision scan(const std::function<void(Write)>& take) const;

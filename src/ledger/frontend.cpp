@@ -22,8 +22,10 @@ constexpr Nanos kScanSilence = 30 * kSecond;
 constexpr int kMaxUndeliveredUpdates = 256;
 
 // A full ledger takes only deletions, and must be served to get any.
-bool write_restored_key(const EtcdClient& client) {
-  return !client.status().alarmed && client.commit({{}, {{kRestoredKey, ""}}});
+bool write_restore_once(const EtcdClient& client, Roster roster) {
+  const Roster written = client.head().roster;
+  roster.version = written.version;
+  return written.restore == roster.restore || (!client.status().alarmed && client.write_restore(roster));
 }
 
 }  // namespace
@@ -39,8 +41,8 @@ Frontend::Frontend(wire::Address self, wire::Loop& loop, EtcdThreads& etcd)
 
 Frontend::~Frontend() { detach(); }
 
-void Frontend::attach(bool restored) {
-  owes_restored_key_ = restored;
+void Frontend::attach(std::optional<Roster> restored) {
+  unwritten_restore_ = std::move(restored);
   attachment_ = std::make_shared<Attachment>();
   scope_.emplace();
   scope_->spawn(keep_confirming());
@@ -54,7 +56,7 @@ void Frontend::detach() {
   confirmed_at_.reset();
   current_at_.reset();
   history_ = ChangeLog({});
-  damaged_ = false;
+  damaged_ = has_voters_ = false;
 }
 
 bool Frontend::confirmed_within(Nanos time) const { return confirmed_at_ && loop_.now() - *confirmed_at_ < time; }
@@ -72,9 +74,12 @@ wire::Task<> Frontend::keep_confirming() {
       // etcd syncs how far its log is committed only along with a later entry. Without one, a power cut would make
       // every member forget this one's promotion.
       if (!confirmed_at_) co_await etcd_.run(kFresh, std::mem_fn(&EtcdClient::write_nothing));
-      if (owes_restored_key_) {
-        const bool written = co_await etcd_.run(kCallTimeout, &write_restored_key);
-        owes_restored_key_ = !written;
+      if (unwritten_restore_) {
+        auto write = [roster = *unwritten_restore_](const EtcdClient& client) {
+          return write_restore_once(client, roster);
+        };
+        const bool written = co_await etcd_.run(kCallTimeout, std::move(write));
+        if (written) unwritten_restore_.reset();
       }
       const std::uint64_t term = head_.term;
       const Nanos began = loop_.now();
@@ -86,8 +91,9 @@ wire::Task<> Frontend::keep_confirming() {
         pace_.new_term();
         abandon_commits();
       }
-      const bool current = co_await reach(head_.revision);
-      if (current) current_at_ = confirmed_at_;
+      if (!has_voters_) has_voters_ = co_await count_voters();
+      const bool current = co_await reach(has_voters_ ? head_.revision : 0);
+      if (current && has_voters_) current_at_ = confirmed_at_;
     } catch (const Damaged&) {
       damaged_ = true;
     } catch (const std::exception& error) {
@@ -99,9 +105,18 @@ wire::Task<> Frontend::keep_confirming() {
   }
 }
 
+// A restored log may go on alone. It is then a quorum, for the others to rejoin, but keeps no write safe.
+wire::Task<bool> Frontend::count_voters() {
+  const Roster roster = unwritten_restore_.value_or(head_.roster);
+  if (roster.restore == 0) co_return true;
+  const std::vector<EtcdClient::Member> seats = co_await etcd_.run(kFresh, std::mem_fn(&EtcdClient::members));
+  co_return std::cmp_greater_equal(std::ranges::count(seats, false, &EtcdClient::Member::learner),
+                                   majority_of(roster.members.size()));
+}
+
 wire::Task<> Frontend::keep_watching() {
   for (bool loaded = false;; co_await wire::sleep(loop_, kRetryAfter)) {
-    if (!in_quorum()) continue;
+    if (!in_quorum() || !has_voters_) continue;
     try {
       if (!loaded) {
         auto check = [self = self_](const EtcdClient& client) { audit(client, self); };
@@ -180,7 +195,7 @@ wire::Task<Revision> Frontend::read_revision() {
 
 wire::Task<Commit::Reply> Frontend::serve(Commit request) {
   const bool meant = request.ledger == 0 || request.ledger == head_.roster.ledger;
-  Commit::Reply reply{.tried = meant && confirmed_within(request.insist ? kWorthTrying : kFresh)};
+  Commit::Reply reply{.tried = meant && has_voters_ && confirmed_within(request.insist ? kWorthTrying : kFresh)};
   if (reply.tried) reply.revision = co_await queue_.commit(std::move(request.transaction));
   co_return reply;
 }

@@ -17,10 +17,12 @@ class Frontend {
   Frontend(wire::Address self, wire::Loop& loop, EtcdThreads& etcd);
   ~Frontend();
 
-  // The member has begun to run as a voter, or has stopped. One that was `restored` first writes kRestoredKey.
-  void attach(bool restored = false);
+  // The member has begun to run as a voter, or has stopped. Given the roster of a restore, it first writes that,
+  // unless another member has.
+  void attach(std::optional<Roster> restored = std::nullopt);
   void detach();
-  bool owes_restored_key() const { return owes_restored_key_; }
+  // Whether it serves, and owes the ledger no word of a restore.
+  bool is_past_restore() const { return has_voters_ && !unwritten_restore_; }
 
   // Whether a quorum has confirmed the member within that time.
   bool confirmed_within(Nanos time) const;
@@ -41,6 +43,7 @@ class Frontend {
   struct Attachment;
 
   wire::Task<> keep_confirming();
+  wire::Task<bool> count_voters();
   wire::Task<> keep_watching();
   wire::Task<> watch();
   wire::Task<> keep_witnessing();
@@ -59,7 +62,9 @@ class Frontend {
   ChangeLog history_{{}};
   EtcdClient::Head head_;
   std::optional<Nanos> confirmed_at_, current_at_;  // the second only if the history then reached the head
-  bool damaged_ = false, owes_restored_key_ = false;
+  bool damaged_ = false;
+  std::optional<Roster> unwritten_restore_;
+  bool has_voters_ = false;  // enough of them that a write is on a majority of the roster's disks
   Pace pace_;
   std::string last_refusal_;
   std::vector<wire::Promise<bool>> readers_;

@@ -77,7 +77,7 @@ void Gossip::hear(const Probe& news, bool first_hand) {
     const bool founder = roster_.version == 0 && roster_.has(self_);
     if (founder && news.standing.in_quorum && std::ranges::count(heard.former, self_) > 0) elder_ = heard.members;
   } else if (heard.ledger == roster_.ledger) {
-    if (heard.version > roster_.version || (first_hand && heard.version == roster_.version)) roster_ = heard;
+    if (heard.rank() > roster_.rank() || (first_hand && heard.rank() == roster_.rank())) roster_ = heard;
   } else if (first_hand || home_ != 0 || (!standing_().in_quorum && (news.standing.in_quorum || roster_.ledger == 0))) {
     roster_ = heard;
   }

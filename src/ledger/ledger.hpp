@@ -14,7 +14,7 @@ namespace holdup::ledger {
 using Revision = std::int64_t;
 
 // A ledger that goes on from backups, or without logs that were given up, may have lost its last writes. It then writes
-// this key before any other. Its users delete it.
+// this key before any other, once, with a value that no other restore has. Its users delete it.
 inline constexpr const char* kRestoredKey = "restored";
 
 struct Write {

@@ -125,11 +125,11 @@ EtcdVersion Member::check_program(const EtcdVersion& ledger) const {
 }
 
 LogEnd Member::log_end() const {
-  if (fs::exists(options_.directory / kLearnerMark)) return {};
+  if (fs::exists(options_.directory / kLearnerMark)) return {.restored = is_marked_restored()};
   LogEnd end = read_log_end(options_.directory / kData);
   end.usable &= !fs::exists(options_.directory / kDamagedMark);
   end.unpromoted = fs::exists(options_.directory / kUnpromotedMark);
-  end.restored = fs::exists(options_.directory / kRestoredMark);
+  end.restored = is_marked_restored();
   return end;
 }
 
@@ -139,6 +139,8 @@ void Member::end_restore() const {
   if (fs::remove(options_.directory / kRestoredMark))
     check_call(fsync(directory_.number()), "sync " + options_.directory.string());
 }
+
+bool Member::is_marked_restored() const { return fs::exists(options_.directory / kRestoredMark); }
 
 void Member::mark_damaged() const { replace_file(options_.directory / kDamagedMark, ""); }
 
@@ -161,7 +163,6 @@ fs::file_time_type Member::last_written() const {
 void Member::wipe() const {
   replace_file(options_.directory / kLearnerMark, "");
   fs::remove_all(options_.directory / kData);
-  end_restore();
 }
 
 void Member::count_log(bool promoted) const {
@@ -179,7 +180,7 @@ void Member::follow_credentials() const {
 }
 
 std::unique_ptr<ChildProcess> Member::launch(const std::vector<wire::Address>& members,
-                                             std::optional<std::uint64_t> founding) const {
+                                             std::optional<std::uint64_t> founding, bool alone) const {
   std::vector<std::string> cluster;
   cluster.reserve(members.size());
   for (const wire::Address& member : members) cluster.push_back(member + "=" + member_url(member));
@@ -201,6 +202,10 @@ std::unique_ptr<ChildProcess> Member::launch(const std::vector<wire::Address>& m
   const EtcdVersion version = check_program();  // it may have been replaced since the peer started
   std::ranges::copy(tls_flags(secrets_.get(), version), std::back_inserter(argv));
   if (version < EtcdVersion{3, 8, 0}) argv.emplace_back("--max-snapshots=2");  // 3.8 drops the flag
+  if (alone) {
+    commit_whole_log(options_.directory / kData);
+    argv.emplace_back("--force-new-cluster");
+  }
 
   fs::remove(options_.directory / kSocket);
   fs::remove_all(options_.directory / kData / "fixtures");

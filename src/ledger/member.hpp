@@ -40,9 +40,10 @@ class Member {
   LogEnd log_end() const;
   // Its database holds wrong values. The log is reported as damaged until `wipe`.
   void mark_damaged() const;
-  // Its log is reported as `restored` from the first of these calls to the second, or to `wipe`.
+  // Its log is reported as `restored` from the first of these calls to the second.
   void mark_restored() const;
   void end_restore() const;
+  bool is_marked_restored() const;
   bool has_snapshot() const;
   // When etcd last wrote to any of its files, such as a snapshot that is arriving.
   std::filesystem::file_time_type last_written() const;
@@ -54,8 +55,9 @@ class Member {
   // Has etcd's next handshakes use the peer's present credentials. It does not block, and is for one thread alone.
   void follow_credentials() const;
   // Runs etcd on the log that is there. With none, it founds a ledger given a `founding` number, or else joins one.
-  std::unique_ptr<ChildProcess> launch(const std::vector<wire::Address>& members,
-                                       std::optional<std::uint64_t> founding) const;
+  // `alone`, it keeps all of the log and drops every other member.
+  std::unique_ptr<ChildProcess> launch(const std::vector<wire::Address>& members, std::optional<std::uint64_t> founding,
+                                       bool alone = false) const;
 
  private:
   ServiceOptions options_;

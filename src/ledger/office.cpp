@@ -51,6 +51,11 @@ wire::Task<Done> Office::remove(MemberId id) {
   return change([id](const EtcdClient& client) { client.remove(id); });
 }
 
+wire::Task<Done> Office::begin_restore(Roster surveyed, RestoreId restore) {
+  surveyed.restore = restore;
+  return change([surveyed](const EtcdClient& client) { client.write_restore(surveyed); });
+}
+
 wire::Task<AddLearner::Reply> Office::add(AddLearner request) {
   return etcd_.run(kTimeout, [url = member_url(request.peer)](const EtcdClient& client) {
     return AddLearner::Reply{client.add_learner(url)};

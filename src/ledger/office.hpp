@@ -15,6 +15,8 @@ class Office {
 
   wire::Task<ListMembers::Reply> survey();
   wire::Task<Done> remove(MemberId id);
+  // Begins a restore, unless the roster has changed since `surveyed` was read.
+  wire::Task<Done> begin_restore(Roster surveyed, RestoreId restore);
   static bool needs_defragmenting(const EtcdClient::Status& status);
   // Gives back the space that a burst left unused. The member serves nothing meanwhile.
   wire::Task<> defragment();

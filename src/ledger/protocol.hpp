@@ -137,7 +137,7 @@ enum class Order : std::uint8_t {
   stay,
   resume,  // on the log that it has
   found,
-  enlist,  // empty, under the id that it had: only on an operator's word
+  go_on_alone,  // on its log, as the only member, so that the others can rejoin: only on an operator's word
 };
 
 // Fails unless this life of the peer has done nothing with its member since the round halted it.
@@ -145,8 +145,8 @@ struct Release : PeerRequest<47> {
   std::uint64_t round = 0;
   Order order = Order::stay;
   std::vector<wire::Address> members;
-  bool restored = false;  // the logs that start may lack committed writes
-  MSGPACK_DEFINE(round, order, members, restored)
+  RestoreId restore = 0;  // unless it is 0, the logs that start may lack committed writes
+  MSGPACK_DEFINE(round, order, members, restore)
   using Reply = Done;
 };
 

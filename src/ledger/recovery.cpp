@@ -13,9 +13,6 @@ namespace {
 
 constexpr Nanos kStepTimeout = 10 * kSecond;
 constexpr int kTriesWithLatest = 2;  // before a plan that takes a risk is tried
-constexpr Nanos kTimeToListen = 500 * kMillisecond;
-// From etcd 3.5 on, a member that joins waits 6 s for each that runs without a quorum.
-constexpr Nanos kTimeToJoin = 8 * kSecond;
 
 // A disk from another founding holds nothing of this ledger's.
 void discard_foreign_logs(std::vector<Candidate>& members) {
@@ -45,14 +42,10 @@ auto merit(const Candidate& member) { return std::pair(member.log.usable, member
 
 // The plans below take the members in order of merit, and give their orders in the same order.
 
-// Too few logs are left for a quorum, and an operator has given up the rest.
-std::vector<Order> plan_enlisting(const std::vector<Candidate>& ranked) {
-  std::vector<Order> orders;
-  for (const Candidate& member : ranked) {
-    const bool resumes = orders.empty() || (member.log.usable && !member.given_up);
-    if (!resumes) require_home(member, ranked.front().log.ledger);
-    orders.push_back(resumes ? Order::resume : Order::enlist);
-  }
+std::vector<Order> plan_alone(const std::vector<Candidate>& ranked) {
+  for (const Candidate& member : ranked) require_home(member, ranked.front().log.ledger);
+  std::vector orders(ranked.size(), Order::stay);
+  orders.front() = Order::go_on_alone;
   return orders;
 }
 
@@ -125,34 +118,13 @@ std::vector<Order> plan_ranked(const std::vector<Candidate>& ranked, int attempt
     }
   } else if (std::cmp_greater_equal(std::ranges::count_if(rest, &Candidate::given_up), quorum) &&
              std::ranges::all_of(rest, [](const Candidate& member) { return member.given_up || member.log.usable; }) &&
-             (!ranked[quorum - 1].log.usable || attempt >= kTriesWithLatest)) {
+             (!ranked[quorum - 1].log.usable || attempt >= kTriesWithLatest ||
+              std::ranges::any_of(ranked, &LogEnd::restored, &Candidate::log))) {
     if (learner_ahead) throw Error(fmt::format("{} may be only a learner, so it must be given up too", first.peer));
-    return plan_enlisting(ranked);
+    return plan_alone(ranked);
   }
   require_quorum_of_logs(ranked);
   return plan_resuming(ranked, attempt);
-}
-
-// An enlisted member asks a survivor for its id, and must name the same members, of which one may have been rejoining.
-// So odd attempts leave one out of the list, each in turn.
-//
-// Two that join at once wait for each other's answers, which from etcd 3.5 on outlasts a round. So even attempts start
-// only enough for a quorum. As one of those may have been a learner, they take turns, and the rest rejoin later.
-wire::Task<> start_enlisted(wire::Loop& loop, wire::Network& network, Release release,
-                            std::vector<wire::Address> enlisted, std::set<wire::Address> halted, int attempt) {
-  const std::vector<wire::Address> members = release.members;
-  const std::size_t lacking = majority_of(members.size()) - (members.size() - enlisted.size());
-  std::ranges::rotate(enlisted, enlisted.begin() + attempt / 2 % std::ssize(enlisted));
-  std::size_t started = 0;
-  for (const wire::Address& member : enlisted) {
-    if (!halted.contains(member) || (attempt % 2 == 0 && started == lacking)) continue;
-    release.members = members;
-    if (attempt % 2 == 1) std::erase(release.members, enlisted[member == enlisted.front() ? 1 : 0]);
-    co_await wire::sleep(loop, started == 0 ? kTimeToListen : kTimeToJoin);
-    ++started;
-    co_await ask(network, member, release, kStepTimeout);
-  }
-  if (members.size() > kLeastMembers) co_await wire::sleep(loop, kTimeToJoin);  // a round allows for only one such wait
 }
 
 }  // namespace
@@ -182,9 +154,9 @@ std::vector<Order> plan_recovery(std::vector<Candidate> members, int attempt) {
   return orders;
 }
 
-wire::Task<std::vector<wire::Address>> recover(wire::Loop& loop, wire::Network& network,
-                                               std::vector<wire::Address> members, std::set<wire::Address> given_up,
-                                               int attempt) {
+wire::Task<Recovered> recover(wire::Loop& loop, wire::Network& network, Roster roster, std::set<wire::Address> given_up,
+                              int attempt) {
+  const std::vector<wire::Address>& members = roster.members;
   const Halt halt{{}, loop.random(), members};
   std::vector<wire::Promise<wire::Outcome<Halt::Reply>>> pending;
   pending.reserve(members.size());
@@ -200,34 +172,32 @@ wire::Task<std::vector<wire::Address>> recover(wire::Loop& loop, wire::Network& 
   }
 
   const std::vector<Order> orders = plan_recovery(candidates, attempt);
-  std::vector<wire::Address> enlisted, unmanned;
-  bool restored = false;
+  Recovered recovered{.alone = std::ranges::count(orders, Order::go_on_alone) > 0};
+  std::vector<wire::Address> unmanned;
+  bool restored = recovered.alone;
   for (std::size_t i = 0; i < members.size(); ++i) {
-    restored |= orders[i] == Order::enlist || (orders[i] == Order::resume && candidates[i].log.restored);
-    if (orders[i] != Order::enlist) continue;
-    enlisted.push_back(members[i]);
+    restored |= orders[i] == Order::resume && candidates[i].log.restored;
     if (!halted.contains(members[i])) unmanned.push_back(members[i]);
   }
-  if (members.size() - unmanned.size() < majority_of(members.size())) {
+  if (halted.size() < majority_of(members.size())) {
     throw Error(fmt::format("a quorum needs a peer at {}: start one there with an empty directory",
                             fmt::join(unmanned, " or ")));
   }
+  const RestoreId restore = restored ? roster.next_restore(loop.wall()) : 0;
   // Those that stay hear first. That proves their logs are still as they said, before anything is started without them.
-  for (const Order order : {Order::stay, Order::resume, Order::found}) {
-    const Release release{{}, halt.round, order, members, restored};
+  for (const Order order : {Order::stay, Order::resume, Order::found, Order::go_on_alone}) {
+    // Beside a lone member they stay given up until they vote again, so a crash meanwhile needs no second word.
+    const Release release{{}, halt.round, order, members, order != Order::stay || recovered.alone ? restore : 0};
     for (std::size_t i = 0; i < members.size(); ++i) {
       if (orders[i] == order && halted.contains(members[i])) co_await ask(network, members[i], release, kStepTimeout);
     }
   }
-  const Release release{{}, halt.round, Order::enlist, members, restored};
-  if (!enlisted.empty()) co_await start_enlisted(loop, network, release, enlisted, halted, attempt);
   const auto position = [](const Candidate& member) { return member.log.position(); };
   const auto latest = position(std::ranges::max(candidates, {}, position));
-  std::vector<wire::Address> behind;
   for (const Candidate& member : candidates) {
-    if (position(member) < latest) behind.push_back(member.peer);
+    if (position(member) < latest && !recovered.alone) recovered.behind.push_back(member.peer);
   }
-  co_return behind;
+  co_return recovered;
 }
 
 }  // namespace holdup::ledger

@@ -7,6 +7,9 @@
 //
 // The exception is a latest log that may be a learner's. Once two quorums with it have failed, one without it starts if
 // each has all that it knows to be committed. An old disk would have to lack only the last moments to pass for that.
+//
+// If an operator has given up a quorum of the other logs, as a restore does, the latest goes on alone, whichever
+// members it names. The others then rejoin it in the usual way.
 #pragma once
 
 #include <set>
@@ -33,12 +36,15 @@ struct Candidate {
 // has been removed. Throws Error, naming the cause, if there is no safe choice.
 std::vector<Order> plan_recovery(std::vector<Candidate> members, int attempt);
 
+struct Recovered {
+  bool alone = false;                 // one member goes on, and is a quorum by itself
+  std::vector<wire::Address> behind;  // otherwise, those whose logs end before the latest
+};
+
 // Halts all members, plans, and releases them. Safe beside other rounds, and if it is abandoned at any step.
-// Only a member that is given up need not answer. Returns those whose logs end before the latest. Throws Error if it
-// cannot be finished.
-wire::Task<std::vector<wire::Address>> recover(wire::Loop& loop, wire::Network& network,
-                                               std::vector<wire::Address> members, std::set<wire::Address> given_up,
-                                               int attempt);
+// Only a member that is given up need not answer. Throws Error if it cannot be finished.
+wire::Task<Recovered> recover(wire::Loop& loop, wire::Network& network, Roster roster, std::set<wire::Address> given_up,
+                              int attempt);
 
 // The reply to a request. Throws Error if there is none.
 template <class Request>

@@ -131,7 +131,7 @@ class RoutingService final : public Service {
 
     for (const Nanos deadline = loop_.now() + kReplaceTimeout; loop_.now() < deadline;) {
       co_await wire::sleep(loop_, kPause);
-      if (joining.empty() && supervisor_.roster().version > known.version) co_return;
+      if (joining.empty() && supervisor_.roster().rank() > known.rank()) co_return;
       if (joining.empty()) continue;
       const Probe news{supervisor_.roster()};
       const Probe reply = co_await ask(network_, joining.back(), news, kAdminTimeout);
@@ -148,7 +148,9 @@ class RoutingService final : public Service {
     const Nanos deadline = loop_.now() + kGiveUpTimeout;
     for (bool told = false; loop_.now() < deadline; told = true) {
       const Gossip::Sighting sighting = co_await supervisor_.gossip().probe(members);
-      if (sighting.in_quorum || supervisor_.frontend().in_quorum()) co_return;
+      // A member that goes on alone serves nobody until enough others have rejoined.
+      const std::size_t voting = sighting.voters_in_quorum + (supervisor_.frontend().in_quorum() ? 1 : 0);
+      if (voting >= (told ? majority_of(members.size()) : 1)) co_return;
       if (!told) {
         for (const wire::Address& member : members) wire::call(network_, member, request, kAdminTimeout);
       }

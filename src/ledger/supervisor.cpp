@@ -88,7 +88,7 @@ Supervisor::Supervisor(const ServiceOptions& options, wire::Loop& loop, wire::Ne
 }
 
 ServiceStatus Supervisor::status() const {
-  const bool voting = frontend_.confirmed_within(kStillVoting) && frontend_.has_loaded();
+  const bool voting = frontend_.confirmed_within(kStillVoting) && frontend_.has_loaded() && !restoring_;
   return {.members = roster().members,
           .is_member = roster().has(options_.self),
           .voting = voting,
@@ -103,6 +103,7 @@ wire::Task<> Supervisor::settle(LedgerId ledger, wire::Address at) {
   refusal_ = gossip_.is_foreign(ledger) ? wrong_directory(at) : "";
   if (!refusal_.empty()) throw Error(refusal_);
   gossip_.set_home(ledger);
+  has_found_ledger_ = true;
   while (saving_home_) co_await wire::sleep(loop_, kMillisecond);
   if (saved_home_ == ledger) co_return;
   saving_home_ = true;
@@ -150,7 +151,8 @@ wire::Task<> Supervisor::supervise() {
   if (process_ && process_->exit()) co_await notice_exit();
   if (frontend_.damaged()) co_await discard_damaged();
   if (!gossip_.elder().empty()) co_return co_await give_way();
-  if (frontend_.in_quorum() && !frontend_.owes_restored_key() && !restore_ended_) co_await end_restore();
+  if (restoring_ && (roster().has(options_.self) ? frontend_.is_past_restore() : has_found_ledger_))
+    co_await end_restore();
   if (frontend_.in_quorum() && !stood_down_) co_return co_await tend();
   if (!roster().has(options_.self) || stood_down_) {
     {
@@ -171,7 +173,7 @@ wire::Task<> Supervisor::supervise() {
   if (!sighting.in_quorum) {
     excused_at_ = loop_.now();
     if (stage_ == Stage::voter) ++sighting.voters;
-    const std::string reason = co_await coordinator_.saw_none(roster().members, sighting);
+    const std::string reason = co_await coordinator_.saw_none(roster(), sighting);
     co_return report("no quorum: " + reason);
   }
 
@@ -196,7 +198,7 @@ wire::Task<> Supervisor::supervise() {
 
 wire::Task<> Supervisor::end_restore() try {
   co_await on_disk(std::mem_fn(&Member::end_restore));
-  restore_ended_ = true;
+  restoring_ = false;
 } catch (const std::exception& error) {
   spdlog::debug("ledger: {}", error.what());
 }
@@ -207,7 +209,7 @@ wire::Task<> Supervisor::recover_for_others() {
   const Gossip::Sighting sighting = co_await gossip_.probe(roster().members);
   if (*busy_ || !roster().has(options_.self)) co_return;
   if (sighting.in_quorum || sighting.in_another_ledger) co_return coordinator_.saw_quorum();
-  co_await coordinator_.saw_none(roster().members, sighting);
+  co_await coordinator_.saw_none(roster(), sighting);
 }
 
 wire::Task<> Supervisor::rejoin(wire::Address sponsor) {
@@ -344,16 +346,21 @@ wire::Task<Halt::Reply> Supervisor::serve(Halt request) {
 wire::Task<Done> Supervisor::serve(Release request) {
   if (round_ != request.round) throw Error("it has left this round of recovery");
   const Turn turn(*this);
+  std::optional<Roster> restored;
+  if (request.restore != 0) {
+    restored = {.members = request.members, .former = roster().former, .restore = request.restore};
+    restoring_ = true;
+    co_await on_disk(std::mem_fn(&Member::mark_restored));
+  }
   if (request.order == Order::stay) co_return Done{};
-  if (request.order != Order::resume) {
+  std::optional<std::uint64_t> founding;
+  if (request.order == Order::found) {
     co_await on_disk(std::mem_fn(&Member::wipe));
     co_await on_disk([](const Member& member) { member.count_log(true); });
+    founding = request.round;
   }
-  if (request.restored) co_await on_disk(std::mem_fn(&Member::mark_restored));
-  std::optional<std::uint64_t> founding;
-  if (request.order == Order::found) founding = request.round;
-  co_await launch(Stage::voter, request.members, founding);
-  frontend_.attach(request.restored);
+  co_await launch(Stage::voter, request.members, founding, request.order == Order::go_on_alone);
+  frontend_.attach(std::move(restored));
   co_return Done{};
 }
 
@@ -366,16 +373,16 @@ wire::Task<Done> Supervisor::serve(CheckRunnable request) {
   co_return Done{};
 }
 
-wire::Task<> Supervisor::launch(Stage stage, std::vector<wire::Address> members,
-                                std::optional<std::uint64_t> founding) {
-  auto start = [members, founding](const Member& member) { return member.launch(members, founding); };
+wire::Task<> Supervisor::launch(Stage stage, std::vector<wire::Address> members, std::optional<std::uint64_t> founding,
+                                bool alone) {
+  auto start = [members, founding, alone](const Member& member) { return member.launch(members, founding, alone); };
   trusted_ = authorities();
   member_->follow_credentials();
   distrusting_since_.reset();
   process_ = co_await on_disk(std::move(start));
   stage_ = stage;
   excused_at_ = loop_.now();
-  connections_limited_ = restore_ended_ = false;
+  connections_limited_ = false;
   next_tending_at_ = 0;
   halts_since_start_ = 0;
 }
@@ -397,7 +404,7 @@ wire::Task<> Supervisor::restart_for_authorities() {
     if (sighting.in_quorum) co_await hand_over(*sighting.in_quorum, kRequestTimeout);
   }
   resting_until_ = loop_.now() + kPatience;
-  if (stage_ != Stage::voter || !restore_ended_) co_return;
+  if (stage_ != Stage::voter || restoring_) co_return;
   const Turn turn(*this);
   spdlog::info("ledger: the authorities have changed, so this member restarts");
   co_await stop();

@@ -78,7 +78,8 @@ class Supervisor {
   wire::Task<Done> serve(Release request);
   wire::Task<Done> serve(CheckRunnable request);
 
-  wire::Task<> launch(Stage stage, std::vector<wire::Address> members, std::optional<std::uint64_t> founding);
+  wire::Task<> launch(Stage stage, std::vector<wire::Address> members, std::optional<std::uint64_t> founding,
+                      bool alone = false);
   wire::Task<> stop();
   wire::Task<> discard_damaged();
   wire::Task<> give_way();
@@ -112,7 +113,8 @@ class Supervisor {
   std::optional<Nanos> distrusting_since_;
   bool leader_ = false;
   bool connections_limited_ = false;  // of `process_`
-  bool restore_ended_ = false;        // since that started
+  bool restoring_ = member_->is_marked_restored();
+  bool has_found_ledger_ = false;
   // A Turn is being taken. Shared, because a request's handler may be cancelled after this object has gone.
   const std::shared_ptr<bool> busy_ = std::make_shared<bool>(false);
   std::optional<std::uint64_t> round_;  // that has halted the member

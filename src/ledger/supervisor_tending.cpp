@@ -91,8 +91,14 @@ wire::Task<> Supervisor::tend() {
   }
 
   // A new roster takes effect once the members it drops are out of etcd: until then, a recovery needs their logs.
+  const Roster heard = roster();
   const ListMembers::Reply survey = co_await office_.survey();
   co_await settle(survey.roster.ledger, options_.self);
+  if (heard.ledger == survey.roster.ledger && heard.rank() > survey.roster.rank()) {
+    spdlog::warn("ledger: a peer knows of a later change of members than the ledger does, so it has lost writes");
+    co_await office_.begin_restore(survey.roster, heard.next_restore(loop_.wall()));
+    co_return;
+  }
   const auto is_stray = [&](const ListMembers::Member& seat) {
     return survey.roster.version != 0 && !survey.roster.has(seat.peer);
   };

@@ -31,5 +31,8 @@ struct LogEnd {
 
 // Blocks.
 LogEnd read_log_end(const std::filesystem::path& etcd_directory);
+// Notes in the log that all its entries are committed. etcd syncs that note late, yet `--force-new-cluster` drops every
+// entry after it, even those that the database has applied. Blocks, and throws Error.
+void commit_whole_log(const std::filesystem::path& etcd_directory);
 
 }  // namespace holdup::ledger

@@ -175,8 +175,9 @@ void Cluster::erase_disk(int peer) const { fs::remove_all(directory(peer)); }
 void Cluster::keep_disk(int peer) const {
   const fs::path kept = root / std::to_string(peer);
   fs::create_directory(kept);
-  fs::copy(directory(peer) / "etcd", kept / "etcd", fs::copy_options::recursive);
-  if (fs::exists(directory(peer) / "roster")) fs::copy(directory(peer) / "roster", kept);
+  for (const char* name : {"etcd", "roster"}) {
+    if (fs::exists(directory(peer) / name)) fs::copy(directory(peer) / name, kept / name, fs::copy_options::recursive);
+  }
 }
 
 void Cluster::restore_disk(int peer) const {

@@ -62,7 +62,7 @@ TEST(Recovery, DoesWithoutALearnerThatIsAheadOnlyByWhatWasNotCommitted) {
   for (int attempt = 0; attempt < 8; ++attempt) {
     EXPECT_EQ(plan(learner, log_to(2, 21), log_to(2, 19), attempt)[0], resume) << "the last may be an old disk";
     EXPECT_THAT(plan_recovery({{"a:1", learner}, {"b:1", log_to(2, 21), true}, {"c:1", log_to(2, 20), true}}, attempt),
-                testing::Not(testing::Contains(enlist)));
+                testing::Not(testing::Contains(go_on_alone)));
   }
 }
 
@@ -72,7 +72,7 @@ TEST(Recovery, ErasesNoVotersLogForALearners) {
     return plan_recovery({{"a:1", learner, given_up}, {"b:1", log_to(2, 21), true}, {"c:1", kEmpty, true}}, 2);
   };
   EXPECT_THAT([&] { with_learner(false); }, ThrowsMessage<Error>(HasSubstr("a:1 may be only a learner")));
-  EXPECT_THAT(with_learner(true), ElementsAre(enlist, resume, enlist));
+  EXPECT_THAT(with_learner(true), ElementsAre(stay, go_on_alone, stay));
 }
 
 TEST(Recovery, FoundsOnlyIfNobodyHasSeenAnElection) {
@@ -178,11 +178,8 @@ TEST(Recovery, OfFiveADiskImageFromTheMomentOfAPromotionNeedsAnOperatorsWord) {
 TEST(Recovery, OfFiveThatWereRestoredFromThatMomentTheLatestLogGoesOnAlone) {
   std::vector<Candidate> members = five_at_a_promotion();
   for (Candidate& member : members) member.log.restored = true;
-  for (int attempt = 0; attempt < 20; ++attempt) {
-    const std::vector<Order> orders = plan_recovery(members, attempt);
-    EXPECT_TRUE(orders[0] == resume && std::ranges::count(orders, resume) <= 2) << attempt;
-  }
-  EXPECT_THAT(plan_recovery(members, 2), ElementsAre(resume, enlist, enlist, enlist, enlist));
+  for (int attempt = 0; attempt < 20; ++attempt)
+    EXPECT_THAT(plan_recovery(members, attempt), ElementsAre(go_on_alone, stay, stay, stay, stay)) << attempt;
 }
 
 TEST(Recovery, OfFiveTwoBackupsFromBeforeTheyGrewNeverStartTogether) {
@@ -208,7 +205,7 @@ TEST(Recovery, OfFiveThreeLostLogsNeedAnOperatorsWordForEach) {
     EXPECT_THAT([&] { plan_recovery(members, 0); }, ThrowsMessage<Error>(HasSubstr("1 and 3 and 4 are missing")));
     members[lost].given_up = true;
   }
-  EXPECT_THAT(plan_recovery(members, 0), ElementsAre(resume, enlist, resume, enlist, enlist));
+  EXPECT_THAT(plan_recovery(members, 0), ElementsAre(stay, stay, go_on_alone, stay, stay));
 }
 
 }  // namespace

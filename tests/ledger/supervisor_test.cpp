@@ -7,6 +7,7 @@
 
 #include "ledger/audit.hpp"
 #include "ledger/harness.hpp"
+#include "ledger/member.hpp"
 #include "ledger/system.hpp"
 #include "ledger/voters.hpp"
 #include "ledger/wal.hpp"
@@ -35,7 +36,11 @@ class Supervision : public testing::Test {
   void expect_nothing_lost(std::initializer_list<int> peers) {
     cluster.await_voting(peers);
     write_through(*peers.begin(), 1);
-    for (const int peer : peers) EXPECT_EQ(cluster[peer].contents(), committed) << "at peer " << peer;
+    for (const int peer : peers) {
+      std::map<std::string, std::string> contents = cluster[peer].contents();
+      EXPECT_EQ(contents.erase(kRestoredKey) == 1, is_restored) << "at peer " << peer;
+      EXPECT_EQ(contents, committed) << "at peer " << peer;
+    }
   }
 
   void expect_no_voting(std::initializer_list<int> peers) {
@@ -94,6 +99,7 @@ class Supervision : public testing::Test {
 
   Cluster cluster;
   std::map<std::string, std::string> committed;
+  bool is_restored = false;
 };
 
 constexpr const char* kFirstLog = "wal/0000000000000000-0000000000000000.wal";
@@ -247,7 +253,76 @@ TEST_F(Supervision, GoesOnFromTheLatestOfBackupsThatWereTakenInTurn) {
   ASSERT_TRUE(cluster.comes_to_say(2, "the logs of " + cluster.address(0) + " and " + cluster.address(1)));
   give_up(2, 0);
   give_up(2, 1);
-  committed[kRestoredKey] = "";
+  is_restored = true;
+  expect_nothing_lost({0, 1, 2});
+}
+
+// Peers 0 to 4 are copied. So many founders are then replaced, and only peer 5 is copied after that.
+class MovedMembers : public Supervision, public testing::WithParamInterface<int> {
+ protected:
+  void go_back_to_the_copies() {
+    cluster.start({3, 4, 5});
+    for (const int peer : {3, 4, 5}) cluster[peer].contents();
+    cluster.kill({0, 1, 2, 3, 4});
+    for (const int peer : {0, 1, 2, 3, 4}) cluster.keep_disk(peer);
+    cluster.start({0, 1, 2, 3, 4});
+    for (int moved = 1; moved <= GetParam(); ++moved) {
+      cluster.await_voting({0, moved == 1 ? 1 : 3, 2});
+      cluster[0].replace_member(cluster.address(moved), cluster.address(moved + 2));
+    }
+    const auto has_saved_the_last = [&] {
+      return Member(cluster.options(5)).saved_roster().has(cluster.address(GetParam() + 2));
+    };
+    ASSERT_TRUE(eventually(has_saved_the_last));
+    cluster.kill({0, 1, 2, 3, 4, 5});
+    for (const int peer : {0, 1, 2, 3, 4}) cluster.restore_disk(peer);
+    is_restored = true;
+  }
+};
+
+TEST_P(MovedMembers, TakeOverFromALogThatHasNeverHeardOfThem) {
+  go_back_to_the_copies();
+  for (const int peer : {0, 2, 3, 4, 5}) mark_restored(cluster.directory(peer));
+  cluster.start({0, 3, 4, 5});
+  if (GetParam() == 1) cluster.start({2});
+  const int third = GetParam() == 1 ? 2 : 4;
+  expect_nothing_lost({0, 3, third});
+
+  // The restore is over for good once they vote.
+  for (const int peer : {0, 3, third}) EXPECT_FALSE(std::filesystem::exists(cluster.directory(peer) / "restored"));
+  ASSERT_TRUE(eventually([&] { return cluster[0].commit({{}, {{kRestoredKey, std::nullopt}}}).has_value(); }));
+  cluster.kill({0, 3, third});
+  cluster.start({0, 3, third});
+  is_restored = false;
+  expect_nothing_lost({0, 3, third});
+}
+
+INSTANTIATE_TEST_SUITE_P(OneOrTwo, MovedMembers, testing::Values(1, 2));
+
+class MovedMember : public MovedMembers {};
+
+TEST_P(MovedMember, ShowsThatOldDisksHaveLostWrites) {
+  go_back_to_the_copies();
+  cluster.start_voting({0, 1, 2});
+  cluster.start({3, 5});
+  ASSERT_TRUE(eventually([&] { return cluster[0].contents().contains(kRestoredKey); }));
+  EXPECT_TRUE(eventually([&] { return std::ranges::count(cluster[5].status().members, cluster.address(1)) == 1; }));
+  expect_nothing_lost({0, 1, 2});
+}
+
+INSTANTIATE_TEST_SUITE_P(One, MovedMember, testing::Values(1));
+
+TEST_F(Supervision, ALogThatGoesOnAloneTakesNoWriteAndOutlastsAPowerCut) {
+  cluster.kill({0, 1, 2});
+  for (const int peer : {1, 2}) cluster.erase_disk(peer);
+  cluster.start({0, 1, 2});
+  cluster[0].refuse_promotions();
+  for (const int lost : {1, 2}) give_up(0, lost);
+  ASSERT_TRUE(cluster.comes_to_say(0, "waiting to hear from the others"));
+  expect_no_voting({0, 1, 2});
+  cluster.kill({0, 1, 2});
+  cluster.start({0, 1, 2});
+  is_restored = true;
   expect_nothing_lost({0, 1, 2});
 }
 
@@ -395,7 +470,7 @@ TEST_F(Supervision, DoesWithoutLostLogsOnlyOnAnOperatorsWord) {
   give_up(1, 0);
   EXPECT_FALSE(cluster[1].status().voting);
   give_up(1, 2);
-  committed[kRestoredKey] = "";
+  is_restored = true;
   expect_nothing_lost({0, 1, 2});
 }
 
@@ -535,7 +610,7 @@ TEST_F(FiveMembers, DoWithoutFourLostLogsOnlyOnAnOperatorsWord) {
     std::vector<std::jthread> operators;
     for (const int peer : {0, 1, 2, 3}) operators.emplace_back([this, peer] { give_up(peer, peer); });
   }
-  committed[kRestoredKey] = "";
+  is_restored = true;
   expect_nothing_lost({4, 0, 1, 2, 3});
 }
 
