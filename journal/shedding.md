@@ -96,3 +96,15 @@ A peer remembers each source's last delivery for 6 s. Pressure counted as lastin
 
 Peers now also say how old their newest slow delivery is, and only a fresh one counts. With that patch alone on 91d9e291, both seeds pass. Seed 70019 passes there even without it, so it shows nothing.
 `Pace.TakesOneBurstOfSlowDeliveriesForNoOverloadWhileTheyAreRemembered` holds the rule. The other option was to leave a source's own wait out of its deliveries' time. It was rejected on paper, as the allowance for a backlog after an outage rests on that wait.
+
+## A second step after a slice too many
+
+A change to restores shifted the simulation's timing, and `Overload.OfTheAnalysis*` analysed 48.8% against its bound of 50%. Its trace showed the waste [that was known](bugs/720-a-deferred-backlog-ran-out-of-grace.md). The job stepped back from a slice too many, nearly fitted, and so drained its queue of 2 s too slowly to be spared a second step.
+
+| change | share analysed, over eight seeds | failures in 24 runs of three `Overload` tests |
+|---|---|---|
+| None | 48.8 to 53.3%, mean 51.1 | 5 |
+| **Such a job takes a second step only above 3 s** | 49.7 to 56.3%, mean 53.3 | 2 |
+| Give slices back half as fast near the limit | 48.8 to 54.2% | 12, mostly for a slow recovery |
+
+So those tests have a little more margin, and still fail with some seeds.

@@ -128,7 +128,9 @@ wire::Shed Pace::next(wire::Shed shed, WindowId window, bool may_pay) const {
   // A short queue costs no answer its time, so it is left to drain unless it grows. What is left of the one that caused
   // the last step rises and falls by itself.
   const bool grows = delay_ > 2 * kQueueing && fall() < -kDraining && window - shed.raised >= kWaryWindows;
-  const bool queue_harms = delay_ > kLongDelay / 2 ? fall() < kDraining : grows;
+  // A job that has just stepped back from a slice too many nearly fits, so its queue drains slowly.
+  const bool nearly_fits = shed.slices > 0 && window - shed.raised < kWaryWindows && shed.too_few < kLikelyTooFew;
+  const bool queue_harms = delay_ > (nearly_fits ? kLongDelay * 3 / 4 : kLongDelay / 2) ? fall() < kDraining : grows;
   const bool worsens = (lost_ >= most_lost && (begun || lasting_)) || (queued && queue_harms);
   // Steps below the usual are mostly for the backlog, and say little of what fits.
   const int too_few = !begun ? kLikelyTooFew : kept > kUsualKept ? shed.slices : shed.too_few;
