@@ -26,7 +26,8 @@ Planner::Planner(cluster::Context& context, const cells::Routing& routing, const
 
 wire::Task<wire::Locate::Reply> Planner::locate(wire::Locate request) {
   context_.hearing.note(request.sources, context_.loop.now());
-  wire::Locate::Reply reply;
+  context_.mirror.hear(request.mark, request.peers);
+  wire::Locate::Reply reply{.mark = context_.mirror.mark()};
   if (const auto time = context_.roll.time()) {
     reply.time = time->now;
     reply.uncertainty = time->uncertainty;

@@ -278,12 +278,17 @@ wire::Task<> Publisher::publish() {
       {{cluster::keys::head(name_), pack(window_)}}};
   cluster::Bodies::Found previous;
   if (head) previous = co_await means_.bodies.find(head);
+  // What the job had learnt, such as its usual pace, is in every report.
+  if (previous.lost) previous = co_await means_.bodies.find_last_before(head);
   if (head && !previous.report && !previous.lost) co_return co_await wire::sleep(context_.loop, kRetryPause);
-  if (previous.lost) spdlog::warn("no peer has the report before window {} of job {:?}", window_, name_);
 
   cluster::Manifest manifest = *manifest_;
   manifest.spec = spec_;
-  if (previous.lost) manifest.lost_previous = head->digest;
+  if (head && (previous.lost || previous.report->window != head->window)) {
+    spdlog::warn("no peer has the report before window {} of job {:?}", window_, name_);
+    manifest.lost_previous = head->digest;
+    manifest.surviving_previous = previous.lost ? 0 : previous.report->window;
+  }
   auto write = [inquiry = inquiry_, manifest = std::move(manifest), previous = previous.report, reach = reach_] {
     const std::string report = inquiry->report(previous ? previous->report() : "");
     return pack(store::Published{manifest.spec.job, manifest.spec.window, manifest.previous,

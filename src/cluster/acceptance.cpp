@@ -5,13 +5,14 @@
 namespace holdup::cluster {
 
 wire::Task<std::string> accept_pace(Context& context, std::string job) {
-  constexpr int kAttempts = 5;
+  constexpr int kAttempts = 10;  // each seal changes the job's record
   for (int attempt = 0; attempt < kAttempts; ++attempt) {
     if (!context.mirror.fresh() || context.open_window() == 0) throw Error("this peer cannot reach the ledger");
     const Job* known = context.ledger().job(job);
     if (known == nullptr || known->record->last != JobRecord::kOpen)
       throw Error(fmt::format("the job '{}' is not running, so it has no pace to accept", job));
-    ledger::Transaction order{{{keys::kExpired, context.ledger().expired_revision}},
+    // An order that was held up must not accept a later pace, which nobody has seen.
+    ledger::Transaction order{{{keys::job(job), known->record->revision}},
                               {{keys::acceptance(job), pack(context.open_window())}}};
     if (co_await context.mirror.commit(std::move(order)))
       co_return fmt::format("The present pace of '{}' is now its usual. Its next reports will show that.", job);

@@ -107,6 +107,36 @@ wire::Task<Bodies::Found> Bodies::find(Ref<Receipt> receipt) {
   co_return found;
 }
 
+wire::Task<Bodies::Found> Bodies::find_last_before(Ref<Receipt> lost) {
+  const std::set<wire::Address> asked = keepers(context_);
+  const auto all_answered = [&](const Replies<Recall>& replies) {
+    return std::ranges::all_of(asked, [&](const wire::Address& peer) {
+      const auto& health = context_.roll.health(peer);
+      return replies.contains(peer) || !health || !health->following;
+    });
+  };
+  const Recall request{.job = lost->job, .last = true};
+  Replies<Recall> replies = co_await recall(context_, asked, request, kRecallTimeout, all_answered);
+  const Job* job = context_.ledger().job(lost->job);
+  if (job == nullptr || !all_answered(replies)) co_return Found{};
+  std::shared_ptr<const store::Published> filed;
+  for (auto& [peer, reply] : replies) {
+    for (store::Published& report : reply.reports) {
+      if (report.window <= lost->window && (!filed || report.window > filed->window))
+        filed = std::make_shared<const store::Published>(std::move(report));
+    }
+  }
+  // Later ones may be only among the keepers' proposals, or in the ledger.
+  const std::map<WindowId, Ref<Receipt>> receipts(job->reports.upper_bound(filed ? filed->window : 0),
+                                                  job->reports.end());
+  for (auto receipt = std::reverse_iterator(receipts.lower_bound(lost->window)); receipt != receipts.rend();
+       ++receipt) {
+    const Found found = co_await find(receipt->second);
+    if (!found.lost) co_return found;
+  }
+  co_return Found{filed, !filed};
+}
+
 wire::Task<Bodies::Found> Bodies::reclaim(Ref<Receipt> receipt, bool of_all) {
   if (!context_.mirror.loaded()) co_return Found{};
   const Keeping::Group group = context_.ledger().keeping->group_of(receipt->job);

@@ -23,6 +23,8 @@ class Bodies {
   wire::Task<bool> lodge(store::Proposal proposal);
   // The whole of a report that the ledger has, from wherever that is.
   wire::Task<Found> find(Ref<Receipt> receipt);
+  // The job's latest report that some peer has, before one that is lost. It is `lost` too if there is none.
+  wire::Task<Found> find_last_before(Ref<Receipt> lost);
   Proposals& own() { return own_; }
 
  private:

@@ -11,6 +11,7 @@ namespace {
 
 constexpr Nanos kFreshFor = 2500 * kMillisecond;
 constexpr Nanos kRetryPause = 50 * kMillisecond;
+constexpr std::size_t kMostRumouredPeers = 256, kLongestAddress = 300;
 
 template <class T>
 Ref<T> read(const ledger::Write& write) {
@@ -64,6 +65,7 @@ void apply_write(LedgerState& state, Mirror::Change& change, const ledger::Write
     state.expired_revision = write.revision;
   } else if (kind == ledger::kRestoredKey) {
     state.restored_revision = write.value ? write.revision : 0;
+    state.restore = write.value ? hash(*write.value, write.revision) | 1U : 0;
   } else if (kind == keys::kRestoredThrough) {
     state.restored_through = unpack<WindowId>(write.value.value());
   } else if (kind == keys::kKeeping && write.value) {
@@ -92,6 +94,7 @@ void apply_write(LedgerState& state, Mirror::Change& change, const ledger::Write
     job(rest).accepted_in = write.value ? unpack<WindowId>(*write.value) : 0;
   } else if (kind == "objectives") {
     job(rest).ordered_objectives = write.value ? unpack<std::string>(*write.value) : "";
+    job(rest).objectives_revision = write.value ? write.revision : 0;
   }
 }
 
@@ -158,6 +161,15 @@ void Mirror::refuse(const std::string& reason) {
   spdlog::error("{}", refusal_);
 }
 
+void Mirror::hear(const wire::LedgerMark& mark, const std::set<wire::Address>& peers) {
+  if (mark.home == 0 || mark.home != home()) return;
+  if (state_.revision != 0 && state_.restored_revision == 0 && !is_behind_) return;
+  if (mark.is_after(rumoured_)) rumoured_ = mark;
+  for (const wire::Address& peer : peers) {
+    if (rumoured_peers_.size() < kMostRumouredPeers && peer.size() <= kLongestAddress) rumoured_peers_.insert(peer);
+  }
+}
+
 void Mirror::on_change(std::function<void()> listener) { listeners_.push_back(std::move(listener)); }
 
 wire::Task<> Mirror::changed(Nanos timeout, std::function<bool()> wanted) {
@@ -180,6 +192,7 @@ wire::Task<bool> Mirror::commit(ledger::Transaction transaction) {
 
 wire::Task<> Mirror::follow() {
   while (refusal_.empty()) {
+    const wire::LedgerMark rumoured = rumoured_;
     const std::optional<ledger::Update> update = co_await ledger_.follow(state_.revision);
     if (!update) {
       co_await wire::sleep(loop_, kRetryPause);
@@ -187,18 +200,22 @@ wire::Task<> Mirror::follow() {
       refuse(fmt::format("it went back from revision {} to {}", state_.revision, update->revision));
     } else {
       answered_at_ = loop_.now();
-      if (update->revision > state_.revision) apply(*update);
+      if (update->revision > state_.revision) apply(*update, rumoured);
     }
   }
 }
 
-void Mirror::apply(const ledger::Update& update) {
+void Mirror::apply(const ledger::Update& update, const wire::LedgerMark& rumoured) {
+  const wire::LedgerMark before = mark();
   try {
     last_change_ = apply_update(state_, update);
   } catch (const std::exception& error) {
     state_ = {};
     return refuse(error.what());
   }
+  is_behind_ = before.revision == 0 ? rumoured.is_after(mark())
+                                    : is_behind_ && state_.restored_through == before.restored_through;
+  is_behind_ &= state_.restored_revision == 0;
   for (const auto& listener : listeners_) listener();
   std::vector<wire::Promise<bool>> woken;
   std::erase_if(waiters_, [&](const auto& entry) {

@@ -43,6 +43,7 @@ struct Job {
   std::map<WindowId, Ref<Receipt>> reports;
   WindowId accepted_in = 0;  // or 0 if no acceptance waits
   std::string ordered_objectives;
+  ledger::Revision objectives_revision = 0;
 
   WindowId first_unpublished() const { return std::max(head + 1, record->first); }
   // The first window whose segments and span a report to come may need; nothing if no report is to come.
@@ -59,6 +60,7 @@ struct LedgerState {
   WindowId expired = 0;
   ledger::Revision expired_revision = 0;   // at which a job was last forgotten
   ledger::Revision restored_revision = 0;  // 0 unless peers may still have reports that a restore has cost the ledger
+  std::uint64_t restore = 0;               // tells that restore from all others, even of the same backup
   WindowId restored_through = 0;
   std::map<wire::Address, Ref<PeerRecord>> peers;
   std::map<WindowId, Ref<wire::Span>> spans;  // by first window
@@ -101,7 +103,14 @@ class Mirror {
   // Whether the ledger has answered in the last few seconds.
   bool fresh() const;
   // Whether it is fresh, and knows where each job's reports end.
-  bool takes_reports() const { return fresh() && state_.restored_revision == 0; }
+  bool takes_reports() const { return fresh() && state_.restored_revision == 0 && !is_behind_; }
+  wire::LedgerMark mark() const { return {home(), state_.restored_through, state_.revision}; }
+  // Takes a running peer's or job's word on what the ledger once had. That counts only until the mirror has first
+  // loaded, and the `peers` also during a restore.
+  void hear(const wire::LedgerMark& mark, const std::set<wire::Address>& peers = {});
+  // Whether such a word shows that the ledger has lost writes, and no restore has begun since.
+  bool is_behind() const { return is_behind_; }
+  const std::set<wire::Address>& rumoured_peers() const { return rumoured_peers_; }
   // Stops following for good: this ledger is not one that the peer can trust.
   void refuse(const std::string& reason);
   const std::string& refusal() const { return refusal_; }
@@ -125,13 +134,17 @@ class Mirror {
   };
 
   wire::Task<> follow();
-  void apply(const ledger::Update& update);
+  // `rumoured` was heard before the update was asked for.
+  void apply(const ledger::Update& update, const wire::LedgerMark& rumoured);
 
   wire::Loop& loop_;
   ledger::Ledger& ledger_;
   LedgerState state_;
   Change last_change_;
   Nanos answered_at_ = 0;
+  wire::LedgerMark rumoured_;
+  std::set<wire::Address> rumoured_peers_;
+  bool is_behind_ = false;
   std::string refusal_;
   std::vector<std::function<void()>> listeners_;
   std::map<std::uint64_t, Waiter> waiters_;

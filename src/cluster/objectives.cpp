@@ -14,8 +14,10 @@ wire::Task<ObjectiveTexts> update_objectives(Context& context, std::string job, 
     if (known->table && known->table->settings.contains(kObjectivesSetting))
       texts.of_job = known->table->settings.at(kObjectivesSetting).text;
     if (!ordered) co_return texts;
-    ledger::Transaction order{{{keys::kExpired, context.ledger().expired_revision}}, {{keys::objectives(job)}}};
-    if (!ordered->empty()) order.writes.front().value = pack(*ordered);
+    // An order that was held up must not undo a later one. So even one that clears the objectives leaves a revision.
+    ledger::Transaction order{
+        {{keys::kExpired, context.ledger().expired_revision}, {keys::objectives(job), known->objectives_revision}},
+        {{keys::objectives(job), pack(*ordered)}}};
     if (co_await context.mirror.commit(std::move(order))) co_return texts;
   }
   throw Error("the ledger did not take the change; try again");

@@ -78,14 +78,15 @@ struct Health {
   bool short_of_room = false;                    // it seconds a peer that asks for a higher floor
   std::map<StreamId, Strain> strains;            // of the large jobs that it has a part in
   bool votes = false;                            // it runs a member of the ledger, which does
-  bool cut_off = false;       // it cannot call more of the peers that call it than the cluster can do without
-  std::uint64_t refiled = 0;  // how often it has come back with reports that the others may have taken for lost
-  bool hung_disk = false;     // a write has not ended for seconds
-  Nanos turn_length = 0;      // how long it takes to publish a window of its own groups; 0 if it has had none lately
-  bool reconciled = false;    // it has no report that the ledger could still be carried forward to
-  bool cannot_mend = false;   // it can neither read some reports nor write them anew, though its disk has room
-  bool fails_probe = false;   // see store::DiskProbe
-  bool unread_logs = true;    // it may have raw events that it does not list
+  bool cut_off = false;          // it cannot call more of the peers that call it than the cluster can do without
+  std::uint64_t refiled = 0;     // how often it has come back with reports that the others may have taken for lost
+  bool hung_disk = false;        // a write has not ended for seconds
+  Nanos turn_length = 0;         // how long it takes to publish a window of its own groups; 0 if it has had none lately
+  std::uint64_t reconciled = 0;  // the restore whose ledger it can carry no further forward, as in LedgerState
+  bool forked = false;           // it refuses the ledger for good, so no restore waits for it
+  bool cannot_mend = false;      // it can neither read some reports nor write them anew, though its disk has room
+  bool fails_probe = false;      // see store::DiskProbe
+  bool unread_logs = true;       // it may have raw events that it does not list
   std::set<wire::Address> lacks_reports_of;  // those that cannot read some reports which it lacks and would keep
   CpuUse cpu;                                // lately
   double events = 0;                         // that it took from sources in the last second
@@ -97,8 +98,8 @@ struct Health {
   MSGPACK_DEFINE(boot, following, accepting, current, ready, drains, archived, damaged, slow_disk, repaired, stalled,
                  most_stalled, decoding_wait, why_not_ready, disk_full, regained, shed_spares, compared, pin_trouble,
                  no_room_for, room_bytes, live_bytes, short_of_room, strains, votes, cut_off, refiled, hung_disk,
-                 turn_length, reconciled, cannot_mend, fails_probe, unread_logs, lacks_reports_of, awaits_pins, cpu,
-                 events, refuses_jobs, harmed)
+                 turn_length, reconciled, forked, cannot_mend, fails_probe, unread_logs, lacks_reports_of, awaits_pins,
+                 cpu, events, refuses_jobs, harmed)
 };
 
 // One window's analysis.
@@ -107,7 +108,8 @@ using Turn = std::pair<StreamId, WindowId>;
 struct Ping : PeerRequest<64> {
   wire::Seat from;
   std::uint64_t heard_boot = 0, heard_spares = 0;  // of the Health that the caller last had from this peer
-  MSGPACK_DEFINE(from, heard_boot, heard_spares)
+  wire::LedgerMark mark;
+  MSGPACK_DEFINE(from, heard_boot, heard_spares, mark)
 
   struct Reply {
     Nanos wall = 0;

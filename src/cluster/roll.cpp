@@ -64,6 +64,7 @@ Health& Roll::own_health() {
 }
 
 wire::Task<Ping::Reply> Roll::answer(Ping request) {
+  mirror_.hear(request.mark);
   if (!responsive(request.from.peer)) own_.cut_off = is_cut_off();
   Ping::Reply reply{loop_.wall(), own_health(), stalled_for(), {claims_.begin(), claims_.end()}, mirror_.home()};
   const auto is_read = [](const auto& each) { return each.second.clock.best().has_value(); };
@@ -149,7 +150,7 @@ wire::Task<> Roll::watch(wire::Address peer) {
     neighbour.stalled_at_ping = stalled_for();
     neighbour.ping_sent = sent;
     const Health heard = neighbour.health.value_or(Health{});
-    const Ping ping{{}, {self_, own_.boot}, heard.boot, heard.shed_spares};
+    const Ping ping{{}, {self_, own_.boot}, heard.boot, heard.shed_spares, mirror_.mark()};
     const auto reply = co_await wire::call(network_, peer, ping, stretch(kPingTimeout));
     neighbour.ping_sent.reset();
     const Nanos own_stall = stalled_for() - neighbour.stalled_at_ping;

@@ -38,8 +38,10 @@ Archive::Archive(cluster::Context& context, store::ReportStore& store, cluster::
     : context_(context), store_(store), bodies_(bodies) {
   file_deferred(store, bodies.own());
   context.router.on<cluster::Recall>([this](cluster::Recall request) { return recall(std::move(request)); });
-  context.mirror.on_change([this, checked = false]() mutable {
-    if (!std::exchange(checked, true)) disputes_.check_ledger();
+  context.mirror.on_change([this, checked = std::optional<std::uint64_t>()]() mutable {
+    const std::uint64_t restore = context_.ledger().restore;
+    const std::optional<std::uint64_t> before = std::exchange(checked, restore);
+    if (!before || (restore != 0 && restore != before)) disputes_.check_ledger();
     note_change();
   });
   scope_.spawn(keep_up());
@@ -130,7 +132,15 @@ void Archive::plan(Round& round, const std::string& name, const cluster::Job& jo
   if (!add_following(job, last, round.receipts)) round.behind.emplace(name, job.head);
 }
 
+bool Archive::is_listed() const {
+  const auto own = context_.ledger().peers.find(context_.self.peer);
+  return own != context_.ledger().peers.end() &&
+         (own->second->duty != cluster::Duty::removed || own->second->boot == context_.self.boot);
+}
+
 wire::Task<> Archive::keep_up() {
+  // If it came to refuse a ledger that does not list it, the others would say Healthy beside another history.
+  while (!emptied_ && !is_listed()) co_await context_.mirror.changed(kSecond);
   cluster::Health& health = context_.roll.own_health();
   ledger::Revision compared = 0;
   for (bool just_caught_up = false;;) {

@@ -24,8 +24,7 @@ class Archive {
   // How often it has had to ask other peers for reports.
   std::uint64_t lapses() const { return lapses_; }
   bool stuck_on_disk() const;
-  bool carries_ledger() const { return disputes_.carries_ledger(); }
-  bool is_reconciled() const { return disputes_.is_reconciled(); }
+  const Disputes& disputes() const { return disputes_; }
 
   // The job's last report that it has, has let go or has found to be lost; or 0.
   WindowId last_held(const std::string& job) const;
@@ -45,6 +44,7 @@ class Archive {
   void note_change();
   void note_lapse() { ++lapses_; }
   void fall_behind();
+  bool is_listed() const;
   wire::Task<> keep_up();
   wire::Task<> watch_saves();
   // The job's last report that it has, or has let go; or 0.

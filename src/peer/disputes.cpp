@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "peer/carry_forward.hpp"
+#include "peer/restoration.hpp"
 
 namespace holdup::peer {
 namespace {
@@ -35,8 +36,7 @@ void Disputes::raise(const Lineage::Held& held) {
 wire::Task<> Disputes::carry_ledger_forward() {
   // Peers that were started from backups without `holdup restore` find that out here.
   if (context_.ledger().restored_revision == 0) {
-    ledger::Transaction mark{{}, {{ledger::kRestoredKey, ""}}};
-    const bool marked = co_await context_.mirror.commit(std::move(mark));
+    const bool marked = co_await context_.mirror.commit(beginning_restore(context_));
     if (!marked) co_return;
   }
   std::vector<wire::Task<Carried>> jobs;

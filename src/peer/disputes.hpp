@@ -18,8 +18,9 @@ class Disputes {
   bool is_ahead() const { return !ahead_.empty(); }
   // Whether its first try at carrying the ledger forward has yet to end.
   bool carries_ledger() const { return carries_ledger_; }
-  // As in cluster::Health.
-  bool is_reconciled() const { return checked_ && ahead_.empty() && (context_.mirror.loaded() || forked_); }
+  // These two as in cluster::Health.
+  bool is_reconciled() const { return checked_ && ahead_.empty() && context_.mirror.loaded(); }
+  bool has_forked() const { return forked_; }
   // Looks for jobs whose last reports are later than the ledger's.
   void check_ledger();
   // The ledger's history contradicts that last report of a job.

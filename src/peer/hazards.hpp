@@ -40,6 +40,7 @@ inline std::vector<std::string> hazards(const Status& status) {
         "`holdup admin give-up {0}`",
         peer);
   });
+  if (status.restoring && found.empty()) found.emplace_back("the ledger was restored, and reports are about to go on");
   if (!status.ready) found.push_back(fmt::format("this peer is not ready: {}", status.why_not_ready));
   for (const PeerState& peer : status.peers) {
     if (peer.address == status.self && !status.ready && !peer.disk_full) continue;

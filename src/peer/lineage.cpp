@@ -16,17 +16,18 @@ std::string closing_field(std::string_view report, const std::string& name) {
   return std::string(report.substr(0, report.find('"')));
 }
 
-// A report names none if the one before it was on no peer but those that an operator had given up.
-bool names_as_previous(std::string_view report, const std::string& digest) {
-  const std::string named = closing_field(report, "previous");
-  return named == digest || named.empty();
+// A report names an earlier one, or none, if the one before it was on no peer but those that an operator had given up.
+bool names_as_previous(const store::Published& report, std::string_view text, const std::string& digest) {
+  const std::string named = closing_field(text, "previous");
+  return named == digest || named.empty() ||
+         (!report.manifest.empty() && unpack<cluster::Manifest>(report.manifest).surviving_previous != 0);
 }
 
 }  // namespace
 
 bool follows_on(const store::Published& earlier, const store::Published& later) {
   return later.previous == earlier.window &&
-         names_as_previous(later.report(), closing_field(earlier.report(), "digest"));
+         names_as_previous(later, later.report(), closing_field(earlier.report(), "digest"));
 }
 
 std::vector<store::Published> committed_among(std::span<const store::Proposal> proposals,
@@ -62,7 +63,7 @@ std::optional<Lineage::Held> Lineage::contradicted(std::span<const store::Publis
     Tip next{report.window, closing_field(text, "digest")};
     const bool afresh = report.previous < tip.window && tip.window <= expired;
     const bool after_a_gap = report.previous > tip.window;
-    const bool follows = report.previous == tip.window && names_as_previous(text, tip.digest);
+    const bool follows = report.previous == tip.window && names_as_previous(report, text, tip.digest);
     if (report.window == tip.window ? next.digest != tip.digest : !(afresh || after_a_gap || follows))
       return Held{report.job, tip.window};
     tips_[report.job] = std::move(next);

@@ -60,7 +60,10 @@ wire::Task<> Mender::keep_mending() {
     const Nanos now = context_.loop.now();
     if (!store_.mending()) sound_at = now;
     if (store_.blind()) {
-      const auto recover = [&store = store_, set_aside = now > sound_at + kSetAsideAfter && other_keepers_are_ready()] {
+      // During a restore, that file may have the only copies of the job's last reports.
+      const bool set_aside =
+          now > sound_at + kSetAsideAfter && other_keepers_are_ready() && context_.mirror.takes_reports();
+      const auto recover = [&store = store_, set_aside] {
         store.recover_again(set_aside);
         return true;
       };

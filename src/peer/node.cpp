@@ -84,7 +84,6 @@ struct Node::Impl {
     replication::serve_windows(context, segments);
     scope.spawn(review());
     scope.spawn(keep_last_reports_whole(context, bodies.own()));
-    scope.spawn(end_restorations(context));
     scope.spawn(await_vacancy(options.start_again));
   }
 
@@ -131,7 +130,9 @@ struct Node::Impl {
       health.unread_logs = segments.has_unread_logs();
       health.why_not_ready = why_not_ready();
       health.votes = member_votes();
-      health.reconciled = archive.is_reconciled();
+      health.reconciled =
+          archive.disputes().is_reconciled() && !restoration.doubts_ledger() ? context.ledger().restore : 0;
+      health.forked = archive.disputes().has_forked();
       health.ready = health.why_not_ready.empty();
     }
   }
@@ -217,7 +218,7 @@ struct Node::Impl {
   holder::Answerer answerer{context, exchange};
   holder::Scout scout{context, exchange, answerer};
   holder::Intake intake{context, segments, committer, std::bind_front(&holder::Scout::note_whole, &scout),
-                        [this] { return archive.carries_ledger(); }};
+                        [this] { return archive.disputes().carries_ledger() || restoration.doubts_ledger(); }};
 
   cluster::Bodies bodies{context, reports};
   assembler::AdmissionControl admission;
@@ -234,6 +235,7 @@ struct Node::Impl {
 
   Steward steward;
   Archive archive{context, reports, bodies};
+  Restoration restoration{context, reports.disk()};
   Backfill backfill{context, reports, archive};
   Mender mender{context, reports};
   replication::Retirer retirer{context, segments};
@@ -260,6 +262,7 @@ Status Node::status(bool with_jobs) {
                 .current = context.roll.own_health().current && context.mirror.loaded(),
                 .why_not_ready = impl_->why_not_ready()};
   status.repairing = impl_->repair.under_way();
+  status.restoring = context.ledger().restored_revision != 0 || impl_->restoration.doubts_ledger();
   status.awaited_backups = awaited_backups(context);
   status.redundancy = cluster::Redundancy(context.ledger());
   status.lineup = impl_->repair.lineup();

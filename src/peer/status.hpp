@@ -95,7 +95,8 @@ struct Status {
   std::shared_ptr<const cluster::Keeping> keeping = std::make_shared<cluster::Keeping>();
   std::shared_ptr<const cluster::Admission> admission = std::make_shared<cluster::Admission>();  // with `jobs`
   cluster::CellsView cells;
-  std::vector<std::string> awaited_backups;  // see restoration.hpp
+  bool restoring = false;  // these two as in restoration.hpp
+  std::vector<std::string> awaited_backups;
 
   // Whether this peer keeps the job's reports.
   bool serves(const std::string& job) const { return keeping->serves(self, job); }

@@ -100,6 +100,19 @@ struct Hello {
   };
 };
 
+// How far a ledger had got when a peer last answered. A peer that starts and finds its ledger behind that knows that
+// the disks are old ones.
+struct LedgerMark {
+  std::uint64_t home = 0;         // which ledger; 0 for none
+  WindowId restored_through = 0;  // each restore raises this, and may lower the revision
+  std::int64_t revision = 0;
+  MSGPACK_DEFINE(home, restored_through, revision)
+
+  bool is_after(const LedgerMark& other) const {
+    return std::pair(restored_through, revision) > std::pair(other.restored_through, other.revision);
+  }
+};
+
 struct Locate {
   static constexpr std::uint8_t kType = 2;
   static constexpr Role kRole = Role::source;
@@ -107,7 +120,9 @@ struct Locate {
   std::string job;                // may be empty
   std::vector<SourceId> sources;  // the caller's, which so show that they are alive
   Whereabouts whereabouts;
-  MSGPACK_DEFINE(from, job, sources, whereabouts)
+  LedgerMark mark;
+  std::set<Address> peers;  // those of its last spans, once it has run out of spans: a restore must wait for them
+  MSGPACK_DEFINE(from, job, sources, whereabouts, mark, peers)
 
   struct Reply {
     Nanos time = 0;  // cluster time as the reply was made; 0 until this peer knows it
@@ -121,7 +136,8 @@ struct Locate {
     // Sources of the job on the caller's machine, with their process ids. The caller states which have exited.
     std::map<SourceId, std::int32_t> suspects;
     std::vector<Address> cell;
-    MSGPACK_DEFINE(time, uncertainty, spans, stream, open_from, suspects, cell)
+    LedgerMark mark;
+    MSGPACK_DEFINE(time, uncertainty, spans, stream, open_from, suspects, cell, mark)
   };
 };
 

@@ -69,7 +69,7 @@ def every_ledger_older_than_the_reports(bed: Bed) -> None:
 def control_every_member_restored_from_a_backup(bed: Bed) -> None:
     """The members make another history. The fourth peer has the first, and must not join theirs until it is emptied.
 
-    Nobody runs `holdup restore`, so they do not know that they are copies, and do not wait for it.
+    Nobody runs `holdup restore`. They wait for the fourth peer all the same, so an operator gives it up.
     """
     for number in FOUNDERS:
         bed.back_up(number)
@@ -79,8 +79,11 @@ def control_every_member_restored_from_a_backup(bed: Bed) -> None:
         bed.restore(number)
     bed.start(*FOUNDERS)
     demand_refusal(bed, [3], 0)
-    bed.go_on()  # the ledger's head is now past its own
+    wait_for(lambda: "reports wait for" in bed.peers[0].get("/api/v1/status").body.decode(), "a word on the wait", 30)
     demand_refusal(bed, [3], 2)
+    bed.kill(3)
+    wait_for(lambda: not bed.try_admin("give-up", 3), "the order", PATIENCE_S)
+    bed.go_on()  # the ledger's head is now past its own
     bed.start(3)
     demand_refusal(bed, [3], 5)
     bed.wipe(3)

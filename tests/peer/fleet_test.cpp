@@ -77,7 +77,10 @@ TEST_F(Fleet, GoesOnWithoutAReportWhoseEveryCopyIsLostButOnlyOnceAllPeersHaveSai
   EXPECT_EQ(oracle.reports("job0").rbegin()->first, lost);
   peers.at(had_it.back()).start();
   ASSERT_TRUE(within(30, [&] { return is_on_time() && healthy(); }));
-  EXPECT_THAT(oracle.reports("job0").at(lost + 1).published.report(), testing::HasSubstr(R"("previous":"")"));
+  const store::Published& next = oracle.reports("job0").at(lost + 1).published;
+  const WindowId survivor = unpack<cluster::Manifest>(next.manifest).surviving_previous;
+  EXPECT_EQ(survivor, peers.at(had_it.front()).boot()->reports.runs("job0").front().last);
+  EXPECT_THAT(next.report(), testing::Not(testing::HasSubstr(R"("previous":"")")));
 }
 
 TEST_F(Fleet, OthersStandInForKeepersThatStayAwayUntilThoseAreBack) {

@@ -94,14 +94,20 @@ void Directory::learn(const std::vector<wire::Span>& spans) {
   }
 }
 
+std::set<wire::Address> Directory::seated() const {
+  std::set<wire::Address> named;
+  for (const auto& [first, span] : spans_) {
+    for (const wire::Seat& seat : span.seats) named.insert(seat.peer);
+  }
+  return named;
+}
+
 void Directory::forget_before(WindowId window) {
   const std::size_t known = spans_.size();
   while (spans_.size() > 1 && spans_.begin()->second.last < window) spans_.erase(spans_.begin());
   if (spans_.size() == known) return;
-  std::set<wire::Address> named(contacts_.begin(), contacts_.end());
-  for (const auto& [first, span] : spans_) {
-    for (const wire::Seat& seat : span.seats) named.insert(seat.peer);
-  }
+  std::set<wire::Address> named = seated();
+  named.insert(contacts_.begin(), contacts_.end());
   std::erase_if(peers_, [&](const auto& entry) { return !named.contains(entry.first) && entry.second.idle(); });
 }
 

@@ -72,6 +72,8 @@ class Directory {
   // Keeps the latest span in any case, for the peers that it names.
   void forget_before(WindowId window);
   const wire::Span* span_of(WindowId window) const;
+  // The peers that its spans name.
+  std::set<wire::Address> seated() const;
   wire::Shed shed_of(StreamId stream) const {
     return spans_.empty() ? wire::Shed{} : spans_.rbegin()->second.shed_of(stream);
   }

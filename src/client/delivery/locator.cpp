@@ -33,7 +33,8 @@ void Locator::locate(const wire::Address& peer) {
   const bool had_met = directory_.peer(peer).met;
   directory_.peer(peer).asked_at = caller_.loop().now();
   const std::uint64_t moves = directory_.moves();
-  const wire::Locate time_and_spans{from, job_, hooks_.sources(), whereabouts_};
+  wire::Locate time_and_spans{from, job_, hooks_.sources(), whereabouts_, mark_};
+  if (directory_.last_window() < current) time_and_spans.peers = directory_.seated();
   caller_.ask(peer, time_and_spans, kLocateTimeout, [=, this](const std::optional<wire::Locate::Reply>& reply) {
     if (!reply || moves != directory_.moves()) return;
     const bool stale =
@@ -50,6 +51,7 @@ void Locator::locate(const wire::Address& peer) {
     hooks_.on_sealed(reply->stream, reply->open_from);
     if (clock_.known()) hooks_.on_suspects(reply->suspects);
     directory_.learn(reply->spans);
+    if (!stale) mark_ = reply->mark;
     WindowId uncovered = from;
     for (const wire::Span& span : reply->spans) {
       if (uncovered < span.first) hooks_.on_hole(uncovered, span.first);

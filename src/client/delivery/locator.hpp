@@ -55,6 +55,7 @@ class Locator {
   wire::Whereabouts whereabouts_;
   Hooks hooks_;
   ClusterClock clock_;
+  wire::LedgerMark mark_;
   Nanos located_at_ = 0, asked_the_way_at_ = 0;
   std::uint64_t turn_ = 0;
   bool waits_ = false, is_refused_ = false;

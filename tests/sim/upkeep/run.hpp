@@ -34,6 +34,7 @@ class Upkeep {
     std::map<Machine*, Disk::Image> disks;
     std::map<std::string, std::map<const Machine*, WindowId>> first_reports;  // by job
     LedgerServer ledger;                                                      // as of one of those
+    Machine* unnamed = nullptr;  // it was added late, and no other copy has heard of it
   };
 
   // run.cpp
@@ -80,8 +81,11 @@ class Upkeep {
 
   // backups.cpp
   Backups back_up_in_turn();
+  Machine& change_peers();
   WindowId first_owed(const Machine& machine, const std::string& job, const std::map<const Machine*, WindowId>& firsts);
   void restore(Backups backups);
+  void start_from(const Backups& backups, bool is_told, std::map<std::string, WindowId>& latest);
+  void check_chains();
 
   Stage stage_;
   Random& random_ = stage_.random;
