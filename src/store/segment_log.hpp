@@ -24,7 +24,7 @@
 
 namespace holdup::store {
 
-inline constexpr FileKind kSegmentFiles{"segments", 2};
+inline constexpr FileKind kSegmentFiles{"segments", 3};
 static_assert(segment::kVersion == 3, "a new version of segments needs a new version of their files");
 
 // Where a segment is. These are the bytes of a table's entry, little-endian.

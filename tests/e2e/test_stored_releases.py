@@ -9,7 +9,7 @@ import pytest
 from local_cluster import BINARY, Cluster, Peer, wait_for
 from stored_releases import SAMPLES, served
 from test_failures import acknowledged, assert_whole_chain, reports_holding, start_job
-from test_upgrade import RELEASES, wait_healthy
+from test_upgrade import RELEASES, directory_version, wait_healthy
 from test_version import version_of
 from testbed import shimmed, write_shim
 
@@ -36,6 +36,7 @@ def test_it_opens_after_a_power_cut_and_outlives_a_lost_disk(
     before = contents({path.name: path.read_bytes() for path in (tmp_path / "served").iterdir()})
     published = before.pop("live.jsonl").splitlines()
     assert published and len(before) > 2
+    known = max(map(directory_version, (tmp_path / "cluster").iterdir()))
 
     # The peers' clocks go on from the power cut, or the reports would have aged out.
     write_shim(tmp_path / "shim", clock_offset_ms=int(1000 * (facts["killed_at"] + 5 - time.time())))
@@ -51,6 +52,7 @@ def test_it_opens_after_a_power_cut_and_outlives_a_lost_disk(
         assert first.report_lines("live")[: len(published)] == published
         for peer in cluster.peers:
             assert contents(served(peer)) == before
+            assert directory_version(peer.directory) > known, "that release would not refuse the upgraded directory"
         assert_whole_chain(reports_holding(first, "new", acknowledged(start_job(cluster, "new", 2))))
 
         first.restart(wipe=True)

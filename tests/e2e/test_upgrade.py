@@ -66,6 +66,11 @@ def stored(peer: Peer, job: str, scratch: Path) -> list[object]:
     return [read("reports"), events(""), {pin: events(pin) for pin in pins}]
 
 
+def directory_version(directory: Path) -> int:
+    """A peer refuses a directory whose version is later than its own."""
+    return max(int(file.name.split("-")[1][1:]) for file in directory.glob("segments/segments-v*"))
+
+
 def assert_refused_untouched(peer: Peer, old: Path) -> None:
     """Stops the peer, and tries an earlier release on its directory."""
 

@@ -123,7 +123,7 @@ def finished_logs(peer: Peer) -> dict[Path, list[int]]:
         index.with_name(index.name.replace("index", "log")): [
             entry[0] for entry in struct.iter_unpack("<8xq32x", index.read_bytes()[16:])
         ]
-        for index in peer.directory.glob("segments/segments-v1-index-*")
+        for index in peer.directory.glob("segments/segments-v*-index-*")
     }
 
 

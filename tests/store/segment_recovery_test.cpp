@@ -96,8 +96,8 @@ TEST_F(Segments, ThatWereJustCopiedFromABackupAreSyncedBeforeTheyCount) {
 }
 
 TEST_F(Segments, RefusesANewerFormatByName) {
-  disk.open("segments-v3-log-000000000001");
-  EXPECT_THAT([&] { reopen(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("format version 3")));
+  disk.open("segments-v4-log-000000000001");
+  EXPECT_THAT([&] { reopen(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("format version 4")));
 }
 
 // An earlier release would take the segments that it cannot read for torn.
@@ -106,7 +106,7 @@ TEST_F(Segments, RenamesTheFilesOfAnEarlierVersion) {
   reopen();
   for (const std::string& name : disk.list()) disk.rename(name, "segments-v1" + name.substr(name.find('-', 10)));
   reopen();
-  EXPECT_THAT(disk.list(), testing::Each(testing::StartsWith("segments-v2-")));
+  EXPECT_THAT(disk.list(), testing::Each(testing::StartsWith("segments-v3-")));
   EXPECT_TRUE(holds(*store, item(1, 0)));
 }
 
