@@ -24,6 +24,8 @@ class Backend {
   // One line of JSON, without the newline; empty unless the job has one to show of a window `after` this one.
   virtual std::string early_answer(const std::string& job, WindowId after) = 0;
   virtual analysis::WindowSpec spec_of(const store::Published& report) = 0;
+  // The window of the report that it went on from, or 0. That is its `previous`, unless that one had been lost.
+  virtual WindowId precedent_of(const store::Published& report) { return report.previous; }
   // The window as if only the events that it set aside had been sealed, with no report; nothing if it has none.
   virtual std::optional<store::Published> set_aside_in(const store::Published& report) = 0;
   // Gathers one slice of a published window from the cluster. Throws Error if it has aged out or cannot be reached.

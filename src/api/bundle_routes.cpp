@@ -153,6 +153,7 @@ Response serve_rest(const Call& call, traces::BundleMark from, std::shared_ptr<v
       throw Refusal(Code::unavailable, "this peer does not have the last of those reports yet");
     }
     if (!can_export(call.services.backend, call.job, windows, from.slice)) {
+      call.services.backend.holes.note(window_of(from.slice));  // the client starts again, and here
       throw Refusal(Code::gone,
                     "the rest of the bundle has aged out, as new events needed its room before it was read, or it is "
                     "out of reach; read it faster, ask for less, or raise --segment-bytes");
@@ -181,10 +182,10 @@ bool is_all_silence(const Call& call, Windows windows) {
 }
 
 Refusal aged_out(const Call& call, Windows held, const std::vector<Pinned>& pins) {
-  const std::optional<WindowId> first = first_replayable(call.services.backend, call.job, held);
+  const std::optional<Windows> left = latest_replayable(call.services.backend, call.job, held);
   std::string message =
       fmt::format("the raw events of job '{}' at that time have aged out, or are out of reach; ", call.job);
-  message += first ? "the cluster has them " + describe({*first, held.to}) : "the cluster has none";
+  message += left ? "the cluster has them " + describe(*left) : "the cluster has none";
   for (std::size_t i = pins.size() - std::min(pins.size(), kMaxPinsInMessage); i < pins.size(); ++i) {
     message += "; an incident is pinned " + describe(pins[i].windows);
   }
@@ -207,7 +208,7 @@ Response serve_range(const Call& call, std::shared_ptr<void> slot) {
   if (const auto held = call.services.backend.reports().range(call.job);
       held && asked.overlaps({held->first, held->last})) {
     const Windows wanted = call.asked_and_held();
-    if (const auto first = first_replayable(call.services.backend, call.job, wanted)) live = {*first, wanted.to};
+    live = latest_replayable(call.services.backend, call.job, wanted);
     call.require_current();  // or it has taken reports that it cannot read for events that have aged out
     if (live == wanted) return serve_live(call, wanted, std::move(slot));
   }

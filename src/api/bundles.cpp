@@ -68,7 +68,8 @@ class LeasedSlices {
 };
 
 std::string report_before(Backend& backend, const store::Published& report) {
-  return report.previous == 0 ? "" : first_from(backend, report.job, report.previous).report();
+  const WindowId previous = backend.precedent_of(report);
+  return previous == 0 ? "" : first_from(backend, report.job, previous).report();
 }
 
 SliceId reach_of(Backend& backend, const std::string& job, Windows range, Keep keep) {
@@ -189,6 +190,27 @@ bool can_export(Backend& backend, const std::string& job, Windows range, SliceId
   }
 }
 
+namespace {
+
+// A hole in the events, as between the copies of a restore, is taken to end or begin within so many windows.
+constexpr int kHoleSearchWindows = 300;
+
+// Such a hole has whole windows within it. An export that had to run into each of the others would never end.
+void note_end_of_hole(Backend& backend, const std::string& job, Windows range) {
+  WindowId hole = 0;
+  for (const WindowId window : backend.holes.windows()) {
+    if (window >= range.from - analysis::kHorizonWindows && window <= range.to) hole = std::max(hole, window);
+  }
+  for (WindowId window = hole + 1; hole != 0 && window <= std::min(hole + kHoleSearchWindows, range.to); ++window) {
+    const std::vector<store::Published> next = backend.reports().read(job, window, 1);
+    if (next.empty()) break;
+    window = next.front().window;
+    if (!known_coverage(backend, next.front(), 0).whole) hole = window;
+  }
+  if (hole != 0) backend.holes.note(hole);
+}
+
+// Nearly the earliest window in `range` from which the rest of it can be exported.
 std::optional<WindowId> first_replayable(Backend& backend, const std::string& job, Windows range) {
   // Events go on aging out while a bundle is being sent.
   constexpr WindowId kMarginWindows = 2;
@@ -200,6 +222,18 @@ std::optional<WindowId> first_replayable(Backend& backend, const std::string& jo
     (has_aged_out(middle) ? gone : kept) = middle;
   }
   return kept > range.to ? std::nullopt : std::optional(std::min(kept + kMarginWindows, range.to));
+}
+
+}  // namespace
+
+std::optional<Windows> latest_replayable(Backend& backend, const std::string& job, Windows range) {
+  const WindowId earliest_end = std::max(range.from, range.to - kHoleSearchWindows);
+  while (!can_export(backend, job, {range.to, range.to})) {
+    if (--range.to < earliest_end) return std::nullopt;
+  }
+  note_end_of_hole(backend, job, range);
+  const std::optional<WindowId> first = first_replayable(backend, job, range);
+  return first ? std::optional(Windows{*first, range.to}) : std::nullopt;
 }
 
 }  // namespace holdup::api

@@ -35,8 +35,8 @@ peer::Coverage known_coverage(Backend& backend, const store::Published& report, 
 // Whether the cluster has the raw events of a bundle of that range, with its whole horizon or from `slice` on.
 // Throws Refusal if this peer cannot tell.
 bool can_export(Backend& backend, const std::string& job, Windows range, SliceId slice = 0);
-// Nearly the earliest window in `range` from which the rest of it can be exported.
-std::optional<WindowId> first_replayable(Backend& backend, const std::string& job, Windows range);
+// The latest stretch of `range` that can be exported. It ends early if a hole in the events is at the range's end.
+std::optional<Windows> latest_replayable(Backend& backend, const std::string& job, Windows range);
 
 // Keeps the events that a bundle of the range needs from being retired, while the result lives and for so long at most.
 std::shared_ptr<void> lease_for_bundle(Backend& backend, const std::string& job, Windows range, Nanos time);

@@ -159,6 +159,19 @@ std::optional<std::string> lacking_in(const IncidentLog& history, const std::str
                      utc(history.whole_from()));
 }
 
+// In words, the times in the range for which the job ran and got no reports.
+std::optional<std::string> unreported_in(const IncidentLog& history, const std::string& job, Windows range) {
+  constexpr std::size_t kMostNamed = 5;
+  std::vector<std::string> times;
+  for (std::optional<Windows> hole; times.size() <= kMostNamed && (hole = history.first_unreported(range));) {
+    times.push_back(times.size() < kMostNamed ? describe(*hole) : "at later times");
+    range.from = hole->to + 1;
+  }
+  if (times.empty()) return std::nullopt;
+  return fmt::format("job '{}' has no reports {}, when the cluster was down or out of its reach", job,
+                     fmt::join(times, ", nor "));
+}
+
 }  // namespace
 
 Response get_reports(const Call& call) {
@@ -219,10 +232,8 @@ Response get_timeline(const Call& call) {
     Json timeline = history.timeline_json(range, buckets);
     if (const auto lacking = lacking_in(history, call.job, range, aged_out)) timeline["aged_out"] = *lacking;
     const Windows asked = call.asked().from == 0 ? range : call.asked();
-    if (const auto missed = history.first_unreported(asked); missed && !timeline.contains("aged_out")) {
-      timeline["unreported"] = fmt::format("job '{}' has no reports {}, when the cluster was down or out of its reach",
-                                           call.job, describe(*missed));
-    }
+    if (const auto missed = unreported_in(history, call.job, asked); missed && !timeline.contains("aged_out"))
+      timeline["unreported"] = *missed;
     return json_response(timeline);
   });
 }

@@ -10,6 +10,7 @@
 #include "base/parse.hpp"
 #include "cli/race.hpp"
 #include "cli/terminal.hpp"
+#include "cli/time_range.hpp"
 #include "wire/address.hpp"
 
 namespace holdup::cli {
@@ -49,6 +50,13 @@ void ClusterOptions::add_to(CLI::App& app) {
       ->type_name("ADDR,...");
   app.add_option("--credentials", credentials, "A directory from `holdup credentials` (default: $HOLDUP_CREDENTIALS)")
       ->type_name("DIR");
+}
+
+std::string unreported_in(const api::Client& peer, const std::string& job, api::Windows range) try {
+  const std::string path = api::job_path(job, "timeline") + range_query(range) + "&buckets=1";
+  return Json::parse(peer.get(path, Cluster::kPatience)).value("unreported", "");
+} catch (const Error& error) {
+  return fmt::format("cannot tell whether reports {} are missing: {}", api::describe(range), error.what());
 }
 
 void add_job_option(CLI::App& app, std::string& job) {

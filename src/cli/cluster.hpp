@@ -73,6 +73,9 @@ inline std::string lacking_in(const Json& timeline) {
   return timeline.value("aged_out", timeline.value("unreported", ""));
 }
 
+// In words, the times in the range for which the job ran and got no reports, or why the peer cannot tell; or empty.
+std::string unreported_in(const api::Client& peer, const std::string& job, api::Windows range);
+
 // Declares --job, which may be left out when only one job could be meant.
 void add_job_option(CLI::App& app, std::string& job);
 

@@ -35,6 +35,9 @@ struct Options {
 
 traces::Input read_back(const traces::ScratchFile& file) { return {file.duplicate(), "the exported bundle"}; }
 
+// An export begins a margin after the first window whose horizon is whole.
+constexpr WindowId kHoleEndsWithin = 3;
+
 // A bundle has no holes, so it begins after the last. Without one it begins a horizon and a margin above the floor.
 // A pin may begin anywhere, and stands in for events above the floor only if those have a hole.
 bool begins_after_a_hole(Cluster& cluster, const Json& job, api::Windows wanted, api::Windows served) {
@@ -43,32 +46,37 @@ bool begins_after_a_hole(Cluster& cluster, const Json& job, api::Windows wanted,
     if (state.at("job") != job.at("job")) continue;
     const WindowId floor = state.at("floor").is_null() ? 0 : state.at("floor").get<WindowId>();
     if (served.to < wanted.to && wanted.from > floor + kNearWindows) return true;
-    return served.from > std::max<WindowId>(floor, job.at("first")) + kNearWindows;
+    return served.from > std::max<WindowId>(floor + kNearWindows, job.at("first"));
   }
   return false;
 }
 
-// What was served lacks of the windows that were asked for and have reports; as lines for stderr.
-std::string left_out(Cluster& cluster, api::Windows asked, const Json& job, api::Windows served) {
+// What was served lacks of the windows that were asked for; as lines for stderr. Whoever asks for all that there
+// is need not hear that older events have aged out.
+std::string left_out(Cluster& cluster, api::Windows asked, bool is_ranged, const Json& job, api::Windows served) {
   if (job.at("first").is_null()) return "";
   const api::Windows wanted{std::max<WindowId>(asked.from, job.at("first")),
                             std::min<WindowId>(asked.to, job.at("last"))};
   std::string lines;
   if (wanted.from < served.from && begins_after_a_hole(cluster, job, wanted, served)) {
     lines += fmt::format(
-        "holdup: the events {} are not in it, as some of them are missing; export a shorter range for the earlier "
-        "ones\n",
-        api::describe({wanted.from, served.from - 1}));
-  } else if (wanted.from < served.from) {
+        "holdup: the events {} are not in it, as some of them are missing and an export has no holes; export again "
+        "with --to {} for the earlier ones\n",
+        api::describe({wanted.from, served.from - 1}), served.from - kHoleEndsWithin);
+  } else if (wanted.from < served.from && is_ranged) {
     lines += fmt::format("holdup: the events {} have aged out, and are not in it\n",
                          api::describe({wanted.from, served.from - 1}));
   }
   if (wanted.to > served.to) {
     lines += fmt::format(
-        "holdup: it is a pinned incident whose raw events have aged out or are out of reach; those {} are not in it, "
-        "so export them separately for any that are left\n",
+        "holdup: the events {} are not in it, as some of them are missing, or it is a pinned incident whose raw events "
+        "have aged out or are out of reach; export them separately for any that are left\n",
         api::describe({served.to + 1, wanted.to}));
   }
+  cluster.with_any_peer([&](const api::Client& peer) {
+    const std::string hole = served.overlaps(wanted) ? unreported_in(peer, job.at("job"), served) : "";
+    if (!hole.empty()) lines += "holdup: " + printable(hole) + '\n';
+  });
   return lines;
 }
 
@@ -85,7 +93,7 @@ traces::Input download(const Options& options, std::optional<Shown> shown, std::
   traces::ScratchFile file;
   const api::Windows served =
       download_bundle(cluster, job.at("job"), asked, file, options.refused ? "refused" : "bundle", std::move(shown));
-  if (options.range.given() && !options.refused) warnings = left_out(cluster, asked, job, served);
+  if (!options.refused) warnings = left_out(cluster, asked, options.range.given(), job, served);
   return read_back(file);
 }
 
@@ -176,8 +184,9 @@ Command::Action setup(CLI::App& app) {
   options->range.add_to(app);
   options->cluster.add_to(app);
   app.footer(
-      R"(Without a time range it exports all that the cluster still has. Without --format, a name that ends in .jsonl gets a
-trace, one in .json gets perfetto, and any other a bundle. It replaces only an earlier export of the same format.
+      R"(Without a time range it exports all that the cluster still has. If events are missing, as after a restore, it begins
+after them, and says how to get the earlier ones. Without --format, a name that ends in .jsonl gets a trace, one in
+.json gets perfetto, and any other a bundle. It replaces only an earlier export of the same format.
 
 Examples:
   holdup export --job fraud-scoring --last 30s --out incident.bundle

@@ -137,6 +137,11 @@ analysis::WindowSpec PeerBackend::spec_of(const store::Published& report) {
   return unpack<cluster::Manifest>(report.manifest).spec;
 }
 
+WindowId PeerBackend::precedent_of(const store::Published& report) {
+  const auto manifest = unpack<cluster::Manifest>(report.manifest);
+  return manifest.lost_previous == 0 ? report.previous : manifest.surviving_previous;
+}
+
 std::optional<store::Published> PeerBackend::set_aside_in(const store::Published& report) {
   const auto manifest = unpack<cluster::Manifest>(report.manifest);
   if (manifest.set_aside.empty()) return std::nullopt;

@@ -22,6 +22,7 @@ class PeerBackend : public api::Backend {
   store::ReportStore& reports() override { return reports_; }
   std::string early_answer(const std::string& job, WindowId after) override;
   analysis::WindowSpec spec_of(const store::Published& report) override;
+  WindowId precedent_of(const store::Published& report) override;
   std::optional<store::Published> set_aside_in(const store::Published& report) override;
   cluster::CellNumber cell_of(const std::string& job) override;
   std::vector<std::string> names_in(cluster::CellNumber cell) override;

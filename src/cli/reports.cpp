@@ -28,12 +28,18 @@ struct Options {
 // Prints a job's reports from a stream of server-sent events, and can resume on any peer after the last one printed.
 class Printer {
  public:
-  Printer(const Options& options, std::string job, api::Windows range)
-      : options_(options), job_(std::move(job)), range_(range), after_(std::max<WindowId>(range.from - 1, 0)) {}
+  // `first` is the job's first report, as far as is known.
+  Printer(const Options& options, std::string job, api::Windows range, const Json& first)
+      : options_(options),
+        job_(std::move(job)),
+        begins_within_(!first.is_null() && first < range.from),
+        range_(range),
+        after_(std::max<WindowId>(range.from - 1, 0)) {}
 
   // Returns once the range has ended.
   void read_from(const api::Client& peer) {
     unread_.clear();
+    peer_ = &peer;
     const std::string path = fmt::format("{}{}&after={}{}", api::job_path(job_, "stream"), range_query(range_), after_,
                                          options_.json ? "" : "&outline=1");
     try {
@@ -45,7 +51,10 @@ class Printer {
       throw api::Unreachable(gap_);  // another peer may still have them
     }
     if (!ended_) throw api::Unreachable("it has lost touch with the ledger, or is stopping");
+    if (printed_ != 0 && printed_ < range_.to) tell_of_hole({printed_, range_.to});
   }
+  // Whether the job ran at some time in the range, and got no reports.
+  bool has_hole() const { return has_hole_; }
   WindowId printed() const { return printed_; }
   // If no peer has the next reports of the range, says so and goes on with what is left.
   bool skip_gap() {
@@ -59,6 +68,13 @@ class Printer {
   std::chrono::steady_clock::duration silence() const { return std::chrono::steady_clock::now() - heard_; }
 
  private:
+  void tell_of_hole(api::Windows around) {
+    const std::string hole = unreported_in(*peer_, job_, around);
+    if (hole.empty()) return;
+    std::cerr << "holdup: " << printable(hole) << '\n';
+    has_hole_ = true;
+  }
+
   bool take(std::string_view part) {
     heard_ = std::chrono::steady_clock::now();
     gap_.clear();
@@ -76,6 +92,7 @@ class Printer {
     if (line.starts_with(kId)) window_ = std::stoll(std::string(line.substr(kId.size())));
     if (!line.starts_with(kData)) return;
     line.remove_prefix(kData.size());
+    if (after_ != 0 && window_ > after_ + 1 && (printed_ != 0 || begins_within_)) tell_of_hole({after_ + 1, window_});
     print(options_.json ? std::string(line) : render_line(terminal_, Json::parse(line)));
     after_ = printed_ = window_;
   }
@@ -83,11 +100,13 @@ class Printer {
   const Options& options_;
   const Terminal terminal_ = Terminal::standard_output();
   const std::string job_;
+  const bool begins_within_;  // the job has reports from before the range
   api::Windows range_;
   std::string unread_, gap_;
   WindowId after_;  // no later report may be skipped; 0 to start anywhere
   WindowId window_ = 0, printed_ = 0;
-  bool ended_ = false;
+  const api::Client* peer_ = nullptr;  // that it is reading from
+  bool ended_ = false, has_hole_ = false;
   std::chrono::steady_clock::time_point heard_ = std::chrono::steady_clock::now();
 };
 
@@ -101,14 +120,14 @@ int print_published(const Options& options, Cluster& cluster) {
   if (job.at("last").is_null()) return code;
   const api::Windows held{job.at("first"), job.at("last")};
   if (!range.overlaps(held)) throw Error(printable(api::no_reports_then(job.at("job"), held)));
-  Printer printer(options, job.at("job"), {range.from, std::min(range.to, held.to)});
+  Printer printer(options, job.at("job"), {range.from, std::min(range.to, held.to)}, held.from);
   // Peers hang up on a reader that pauses, as a pager does, so it tries for as long as it gets anywhere.
   for (;;) {
     const WindowId printed = printer.printed();
     try {
       cluster.with_peer([&](const api::Client& peer) { printer.read_from(peer); });
       if (printer.printed() == 0) throw Error(printable(api::no_reports_then(job.at("job"), held)));
-      return code;
+      return printer.has_hole() ? kExitError : code;
     } catch (const api::Unreachable&) {
       if (printer.skip_gap()) {
         if (!options.range.from.empty() || printer.printed() != 0) code = kExitError;
@@ -125,8 +144,8 @@ int follow(const Options& options, Cluster& cluster) {
   std::vector<std::string> names;
   for (const Json& job : jobs.at("jobs")) names.push_back(job.at("job"));
   const bool has_begun = options.job.empty() ? !names.empty() : std::ranges::count(names, options.job) > 0;
-  const api::Windows range =
-      options.range.windows(cluster_time(jobs), has_begun ? Cluster::choose_job(jobs, options.job) : Json::object());
+  const Json job = has_begun ? Cluster::choose_job(jobs, options.job) : Json::object();
+  const api::Windows range = options.range.windows(cluster_time(jobs), job);
   if (!has_begun) {
     std::cerr << "holdup: "
               << printable(options.job.empty() ? "the cluster has no jobs yet" : api::no_such_job(options.job, names))
@@ -141,11 +160,12 @@ int follow(const Options& options, Cluster& cluster) {
     }
   }
 
-  Printer printer(options, options.job.empty() ? Cluster::choose_job(jobs, "").value("job", "") : options.job, range);
+  Printer printer(options, options.job.empty() ? Cluster::choose_job(jobs, "").value("job", "") : options.job, range,
+                  job.value("first", Json()));
   for (bool warned = false;; std::this_thread::sleep_for(kRetryPeriod)) {
     try {
       cluster.with_peer([&](const api::Client& peer) { printer.read_from(peer); });
-      return 0;
+      return printer.has_hole() ? kExitError : 0;
     } catch (const api::Unreachable& error) {
       if (options.range.from.empty() && printer.printed() == 0 && printer.skip_gap()) continue;
       const bool outage = printer.silence() > kQuietOutage;

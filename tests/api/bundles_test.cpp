@@ -134,6 +134,30 @@ TEST_F(Export, BeginsAfterAHoleOnceItHasRunIntoIt) {
   EXPECT_GT(std::stoll(served().at("holdup-windows")), kStart + 6 + analysis::kHorizonWindows);
 }
 
+TEST_F(Export, NeedsToRunIntoOnlyOnePartOfAPatchyHole) {
+  ASSERT_TRUE(eventually([&] { return !peer.json(job_path("j", "pins"))["pins"].empty(); }));
+  peer.backend.is_lost = [](WindowId window) { return window == kStart + 3 || window == kStart + 24; };
+  const auto ignore = [](std::string_view) { return true; };
+  const auto served = [&] { return peer.client().stream(job_path("j", "bundle"), kPatience, ignore); };
+  EXPECT_THROW(served(), Unreachable);
+  EXPECT_GT(std::stoll(served().at("holdup-windows")), kStart + 24 + analysis::kHorizonWindows);
+}
+
+TEST_F(Export, BeginsAfterAHoleThatAnotherPeerHasRunInto) {
+  ASSERT_TRUE(eventually([&] { return !peer.json(job_path("j", "pins"))["pins"].empty(); }));
+  peer.backend.is_lost = [](WindowId window) { return window == kStart + 5; };
+  EXPECT_THAT([&] { get(0, 39, fmt::format("&resume=100-{}-7", first_slice(kStart + 5))); }, refuses(Code::gone));
+  const auto ignore = [](std::string_view) { return true; };
+  const std::string served = peer.client().stream(job_path("j", "bundle"), kPatience, ignore).at("holdup-windows");
+  EXPECT_GT(std::stoll(served), kStart + 5 + analysis::kHorizonWindows);
+}
+
+TEST_F(Export, OfARangeThatEndsInAHoleHasWhatIsBeforeIt) {
+  ASSERT_TRUE(eventually([&] { return !peer.json(job_path("j", "pins"))["pins"].empty(); }));
+  peer.backend.is_lost = [](WindowId window) { return window >= kStart + 8 && window <= kStart + 10; };
+  EXPECT_TRUE(get(0, 10) == get(0, 7));
+}
+
 TEST_F(Export, ThroughANewPeerHasAllThatTheClusterHas) {
   peer.backend.oldest_events = kStart + 4;
   peer.backend.change([](peer::Status& status) { status.retained = kSecond; });

@@ -70,6 +70,7 @@ class ScriptedPeer(ThreadingHTTPServer):
         self.incidents: list[Json] = []  # newest first
         self.job: Json = {"job": JOB, "running": True, "fresh": True, "first": NOW - 1000, "last": NOW - 1}
         self.bundles: list[bytes] = []  # served in turn, with no length, as over HTTP/1.0
+        self.streamed: list[int] = []  # the windows that a stream of reports has
         self.other_jobs: list[Json] = []
         self.status: Json = {"self": "a:1", "peers": [], "time_ms": NOW * 1000, "retained_seconds": 60}
         self.windows_asked: set[int] = set()
@@ -89,6 +90,13 @@ class ScriptedPeer(ThreadingHTTPServer):
                     self.send_header("Holdup-Windows", f"{NOW}-{NOW}")
                     self.end_headers()
                     self.wfile.write(peer.bundles.pop(0))
+                    return None
+                if url.path.endswith("/stream"):
+                    self.send_response(200)
+                    self.end_headers()
+                    for window in peer.streamed:
+                        self.wfile.write(f"id: {window}\ndata: {json.dumps({'window': window})}\n\n".encode())
+                    self.wfile.write(b"event: end\n")
                     return None
                 if url.path.endswith("/early"):
                     self.send_response(200)

@@ -1,5 +1,6 @@
 """Backups that were taken one peer at a time, in any order, are restored as the manual says."""
 
+import re
 import shutil
 import subprocess
 import time
@@ -125,6 +126,12 @@ def test_running_jobs_go_on_though_no_copy_has_all_of_their_last_events(tmp_path
         await_complete_reports(time.time())
         for job in jobs:
             assert cluster.peers[0].reports(job)[: len(published[job])] == published[job]
+
+        # An export of all has the first window, or says that it has not.
+        done = cluster.run("export", "--job=a", "--out", tmp_path / "all.bundle")
+        assert done.returncode == 0, done.stderr
+        begins = int(re.findall(r"windows? (\d+)", done.stderr)[0])
+        assert begins == published["a"][0]["window"] or "export again with --to" in done.stderr, done.stderr
 
 
 def test_only_the_directories_of_stopped_peers_are_restored(tmp_path: Path) -> None:

@@ -148,6 +148,27 @@ def test_a_range_with_minutes_that_the_cluster_missed_gets_no_all_clear() -> Non
             assert done.returncode == code and "some windows have no report" in done.stdout + done.stderr, done
 
 
+def test_reports_tells_of_minutes_that_the_cluster_missed() -> None:
+    with ScriptedPeer() as peer:
+
+        def reports(*options: str) -> subprocess.CompletedProcess[str]:
+            arguments = [str(BINARY), "reports", "--json", "--cluster", peer.url, *options]
+            return subprocess.run(arguments, capture_output=True, text=True)
+
+        peer.streamed = [NOW - 1000, NOW - 1]
+        assert reports().returncode == 0, "the job did not run in between"
+        peer.status["unreported"] = "some windows have no report"
+        for peer.streamed, options in (
+            ([NOW - 1000, NOW - 1], ()),
+            ([NOW - 1000, NOW - 1], ("--follow",)),
+            ([NOW - 1], ("--from", str(NOW - 500))),
+            ([NOW - 1000], ("--from", str(NOW - 1000), "--to", str(NOW - 500))),
+        ):
+            done = reports(*options)
+            assert done.returncode == 2 and "some windows have no report" in done.stderr, done
+            assert len(done.stdout.splitlines()) == len(peer.streamed)
+
+
 def test_top_names_a_job_that_crashed_for_as_long_as_it_pages() -> None:
     with ScriptedPeer() as peer:
         peer.latest = report({"kind": "none", "text": "No culprit."})
