@@ -15,19 +15,15 @@ groups:
 
       # The peers say when harm should page, and keep its labels `kind` and `host` as they were then. So a verdict that
       # changes does not page again. The look-back carries the alert over a short outage of holdup itself. It is of the
-      # merged value, or a dead peer's last word would count. The last branch is for peers of an earlier release.
+      # merged value, or a dead peer's last word would count.
       # The summary names a culprit only once that is confirmed.
       - alert: HoldupPersistentCulprit
         expr: >-
-          (topk by (job, job_name) (1,
+          topk by (job, job_name) (1,
           max by (job, job_name, kind, host) (holdup_paging_seconds)
           or (last_over_time((max by (job, job_name, kind, host) (holdup_paging_seconds))[2m:5s])
           and on (job, job_name) last_over_time((max by (job, job_name) (holdup_harmed_seconds))[2m:5s]) > 0
           unless on (job, job_name) holdup_harmed_seconds))
-          or on (job, job_name)
-          ((max by (job, job_name) (holdup_harmed_seconds)
-          or last_over_time((max by (job, job_name) (holdup_harmed_seconds))[2m:5s])) >= 60
-          unless on (job, job_name) last_over_time(holdup_objectives_for_seconds[3m])))
           * on (job, job_name) group_right (kind, host) holdup:job_labels
         labels:
           severity: critical

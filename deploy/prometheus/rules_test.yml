@@ -10,6 +10,10 @@ tests:
         values: 5+15x7 stale
       - series: holdup_harmed_seconds{instance="b",job_name="fraud"}
         values: 5+15x7 stale _ _ 170 185 0x4
+      - series: holdup_paging_seconds{instance="a",job_name="fraud"}
+        values: _x4 65+15x3 stale
+      - series: holdup_paging_seconds{instance="b",job_name="fraud"}
+        values: _x4 65+15x3 stale _ _ 170 185 stale
       - series: holdup_incident_seconds{instance="b",job_name="fraud",kind="slow_worker",culprit="worker 37",host="rack4-12"}
         values: 5+15x5 stale
       - series: holdup_incident_seconds{instance="b",job_name="fraud",kind="starved",culprit="the input"}
@@ -43,6 +47,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'holdup_harmed_seconds{instance="a",job_name="fraud"}', values: 0 60 120}
+      - {series: 'holdup_paging_seconds{instance="a",job_name="fraud"}', values: _ 60 120}
       - {series: 'holdup_incident_seconds{instance="a",job_name="fraud",kind="slow_worker",culprit="worker 3"}', values: _ 2 62}
       - {series: 'holdup_incident_lead{instance="a",job_name="fraud"}', values: _ 1 0}
       - {series: 'holdup_incident_advice{job_name="fraud",op="join",advice="Restart it.",link="http://a/#at=1"}', values: _ _ 1}
@@ -86,6 +91,10 @@ tests:
         values: 65 80 stale
       - series: holdup_harmed_seconds{instance="b",job_name="fraud"}
         values: 65 80 95 0 0 stale 0
+      - series: holdup_paging_seconds{instance="a",job_name="fraud"}
+        values: 65 80 stale
+      - series: holdup_paging_seconds{instance="b",job_name="fraud"}
+        values: 65 80 95 stale
     alert_rule_test:
       - {eval_time: 75s, alertname: HoldupPersistentCulprit}
 
@@ -93,6 +102,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'holdup_harmed_seconds{instance="a",job_name="a \"b\""}', values: 0 60}
+      - {series: 'holdup_paging_seconds{instance="a",job_name="a \"b\""}', values: _ 60}
       - {series: 'holdup_silent{instance="a",job_name="a \"b\""}', values: 0 1}
     alert_rule_test:
       - eval_time: 1m

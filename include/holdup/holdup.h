@@ -82,6 +82,15 @@ HOLDUP_API size_t holdup_problem(holdup_job* job, char* text, size_t size);
  * a process that closes the job at any stop on purpose. `holdup run` and HOLDUP_SHOULD_RUN=1 say so too. */
 HOLDUP_API void holdup_should_run(holdup_job* job);
 
+enum holdup_status { HOLDUP_JOB_RUNNING, HOLDUP_JOB_DOWN, HOLDUP_JOB_STOPPED };
+/* For an engine's manager, which knows what the workers cannot show, and needs no open job. A job that is down should
+ * be running and is not, wholly or in part, and `reason` says why in a sentence. Repeat that every 5 s while the job
+ * may come back, and say when it runs again. One that is stopped has finished or was cancelled, and does not page.
+ * `options` name the job and its latest run. `submitted_ms`, since the Unix epoch, tells two submissions apart. Waits
+ * up to `patience_ms` for the cluster. Returns 1, or 0 with the reason in holdup_error. */
+HOLDUP_API int holdup_tell_status(const holdup_options* options, int status, const char* reason, int64_t submitted_ms,
+                                  uint32_t patience_ms);
+
 /* The handle for the name of an operator, or of an outside system. This takes a lock: call it once a name.
  * Past 4,096 names it returns HOLDUP_NO_OP, and says so once on standard error. */
 HOLDUP_API holdup_op holdup_operator(holdup_job* job, const char* name);

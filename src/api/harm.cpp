@@ -3,28 +3,25 @@
 #include <algorithm>
 
 #include "analysis/objectives/terms.hpp"
+#include "api/paging.hpp"
 
 namespace holdup::api {
 namespace {
 
 constexpr WindowId kMostGoodPerHarmed = 4;
 
-// One that is not harmed may still be unable to tell.
-bool ends_harm(const Summary& report) {
-  return (report.kind != "unknown" && !report.health.may_be_routine) || report.health.state == "fine" ||
-         report.is_terminated || report.has_vanished || report.against.meets_all() || report.against.has_ended;
-}
-
 }  // namespace
 
 bool HarmClock::add(const Summary& report) {
-  const bool is_harmed = report.is_harmed();
-  if (report.window <= window_) return is_harmed;
+  const Facts facts = facts_of(report);
+  const Second second = decide(facts);
+  if (report.window <= window_) return is_harmed(second);
   const Standing& against = report.against;
-  const bool is_restarting = report.kind == "restarting";
-  // Between two generations the job was not running. Within one, it is the analyzer that was away.
-  const WindowId gap = report.generation != generation_ ? report.window - window_ - 1 : 0;
-  const bool is_gap_harm = (was_down_ || is_restarting) && gap <= kDownWindows;
+  const bool is_expected = facts.presence != Facts::Presence::not_expected;
+  const bool is_restarting = report.kind == "restarting" && is_expected;
+  // The job was not running between two generations, or before a report of its fate. Otherwise the analyzer was away.
+  const WindowId gap = report.generation != generation_ || report.fate != Fate::none ? report.window - window_ - 1 : 0;
+  const bool is_gap_harm = (was_down_ || (is_restarting && report.fate == Fate::none)) && gap <= kDownWindows;
   const bool is_named = all_.harmed > 0 && is_due(troubles_.harmed + (is_gap_harm ? gap : 0));
   for (Spell* spell : {&all_, &troubles_}) {
     if (gap > 0) is_gap_harm ? spell->add_harmed(gap) : spell->add_good(gap, recovery_);
@@ -32,28 +29,28 @@ bool HarmClock::add(const Summary& report) {
   const bool stays_named = is_named && all_.harmed > 0;
   window_ = report.window;
   generation_ = report.generation;
-  was_down_ = report.is_down();
+  was_down_ = facts.presence == Facts::Presence::down;
   was_restarting_ = is_restarting;
-  was_well_ = against.meets_all() && !is_harmed;
-  breach_is_due_ = against.is_due();
+  was_well_ = against.meets_all() && !is_harmed(second);
+  breach_is_due_ = against.is_due() && is_expected;
   recovery_ = against.has_objectives() ? analysis::kBreachEndsAfter : kRecoveryWindows;
   page_after_ =
       against.has_objectives() ? std::clamp<WindowId>(against.for_windows, 1, kPageAfterWindows) : kPageAfterWindows;
 
   const auto count = [&](Spell& spell, bool is_bad) {
     if (is_bad) return spell.add_harmed(1);
-    if (is_harmed || ends_harm(report)) spell.add_good(1, recovery_);
+    if (second != Second::unsure) spell.add_good(1, recovery_);
   };
-  count(all_, is_harmed);
-  count(troubles_, report.is_in_trouble());
+  count(all_, is_harmed(second));
+  count(troubles_, second == Second::troubled);
 
   if (all_.harmed == 0) {
     kind_ = host_ = "";
-  } else if (!stays_named && is_finding(report.kind) && !report.is_lead) {
+  } else if (!stays_named && is_finding(report.kind) && (!report.is_lead || report.has_failed())) {
     kind_ = report.kind;
     host_ = report.host();
   }
-  return is_harmed;
+  return is_harmed(second);
 }
 
 WindowId HarmClock::seconds(Nanos now, bool is_running) const {

@@ -13,13 +13,13 @@ class HarmClock {
  public:
   // A spell ends after this many good windows in a row, or once under a fifth of its windows were harmed.
   static constexpr WindowId kRecoveryWindows = 30;
-  // A job that failed, or fell silent though it should be running, counts as down for this long, and is then forgotten.
+  // A job that is down counts as such for this long after its last report, and is then forgotten.
   static constexpr WindowId kDownWindows = 600;
   // Harm pages after this long, unless the job's objectives state another time.
   static constexpr WindowId kPageAfterWindows = 60;
 
-  // The culprit is the last that was confirmed before the page was due. It then stays, as an alert whose labels change
-  // pages again.
+  // The culprit is the last that was confirmed, or had failed, before the page was due. It then stays, as an alert
+  // whose labels change pages again.
   struct Page {
     WindowId seconds = 0;
     std::string kind, host;

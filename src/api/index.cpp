@@ -249,7 +249,7 @@ Index::Job Index::load(const store::ReportStore::Range& range, const HarmClock& 
       }
       if (std::ranges::any_of(file.summaries, lacks_its_incident)) throw Error("an older release made it");
       for (const Summary& summary : file.summaries) {
-        if (summary.window >= range.first) job.history.add(summary);
+        if (summary.window >= range.first) job.history.add(with_fate(summary));
       }
       job.files[file.summaries.back().window] = name;
     } catch (const Error& error) {

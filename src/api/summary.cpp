@@ -37,27 +37,45 @@ std::size_t count_workers_in(simdjson::dom::element report) {
   return workers.is_array() ? workers.get_array().size() : workers.get_uint64().value();
 }
 
-// If no worker runs, and some are silent: whether all of those were told to stop. A worker that the job
-// carried on without has left, though reports still list it.
-std::optional<bool> terminated_if_down(simdjson::dom::element report) {
-  std::size_t silent = 0, terminated = 0, ended = 0;
-  for (const simdjson::dom::element worker : report["missing"].get_array()) {
-    std::string_view reason;
-    if (worker["reason"].get(reason) == simdjson::SUCCESS && reason == "silent") ++silent;
-    terminated += worker["terminated"].error() == simdjson::SUCCESS ? 1 : 0;
+// Of the workers that a report lists.
+struct Silence {
+  explicit Silence(simdjson::dom::element report) {
+    for (const simdjson::dom::element worker : report["missing"].get_array()) {
+      std::string_view reason;
+      if (worker["reason"].get(reason) == simdjson::SUCCESS && reason == "silent") ++silent;
+      terminated += worker["terminated"].error() == simdjson::SUCCESS ? 1 : 0;
+    }
   }
-  const auto in_focus = [&](const char* count) -> std::size_t {
-    return report["focus"][count].is_uint64() ? report["focus"][count].get_uint64().value() : 0;
-  };
-  const auto written_off = report["state"]["written_off"];
-  const std::size_t left =
-      std::max({terminated, in_focus("written_off"), written_off.is_array() ? written_off.get_array().size() : 0});
-  if (silent <= left && terminated == 0) return std::nullopt;
-  const simdjson::dom::array workers = report["workers"].get_array();
-  for (const simdjson::dom::element worker : workers)
-    ended += worker["ended"].is_bool() || worker["absent"].is_bool() ? 1 : 0;
-  if (silent + std::max(ended, in_focus("ended")) < count_workers_in(report)) return std::nullopt;
-  return left >= silent;
+
+  std::size_t silent = 0, terminated = 0;
+};
+
+// The reports of earlier engines state none, and show it only if every worker is silent.
+Fate fate_in(simdjson::dom::element report, const Silence& silence, const Summary& summary) {
+  constexpr std::int64_t kFirstEngineWithFate = 9;
+  if (std::string_view name; report["fate"].get(name) == simdjson::SUCCESS) {
+    const auto* found = std::ranges::find(kFateNames, name);
+    return found == kFateNames.end() ? Fate::none : static_cast<Fate>(found - kFateNames.begin());
+  }
+  const bool is_old = !report["engine"].is_int64() || report["engine"].get_int64().value() < kFirstEngineWithFate;
+  if (!is_old || summary.events > 0 || silence.silent == 0 || silence.silent < summary.workers) return Fate::none;
+  if (silence.terminated == silence.silent) return Fate::stopped;
+  return report["vanished"].is_bool() ? Fate::vanished : Fate::down;
+}
+
+// A run that does not return, or a wait for an outside system or in a cycle. A `progress` objective whose clock is
+// running says for how long that may last.
+bool shows_stuck_worker(const Json& finding, const Standing& against) {
+  constexpr double kStuckAfterMs = 10'000;
+  const Json evidence = finding.value("evidence", Json::array());
+  if (evidence.empty() || !finding.value("confirmed", true) || finding.value("standing", false)) return false;
+  const std::string measure = evidence[0].value("measure", ""), kind = finding.at("kind");
+  const bool waits = measure == "waited_ms" && (kind == "slow_dependency" || kind == "stalled");
+  if (measure != "running_ms" && measure != "looping_ms" && !waits) return false;
+  const auto progress = against.measures.find("progress");
+  const bool is_timed =
+      against.meets("progress") && progress != against.measures.end() && 2 * progress->second * 1e3 >= kStuckAfterMs;
+  return evidence[0].value("value", 0.0) >= kStuckAfterMs && !is_timed;
 }
 
 Summary with_finding(Summary summary, const Json& finding) {
@@ -107,16 +125,6 @@ std::string culprit(const Json& verdict) {
   return verdict.contains("op") ? "operator " + field("op") : "the job";
 }
 
-bool Summary::is_in_trouble() const {
-  if (!against.has_objectives()) return loses_time();
-  if (is_down()) return true;
-  const auto is_covered = [](const ObjectiveState& each) { return each.is_measured || each.is_breached; };
-  const bool has_crashed = kind == "restarting" || kind == "silent_worker";
-  const bool has_stopped = health.state == "stopped" && !against.meets("progress");
-  return (has_crashed || has_stopped || against.lacks_some || !std::ranges::all_of(against.objectives, is_covered)) &&
-         loses_time();
-}
-
 std::string Summary::host() const {
   const Json finding = Json::parse(verdict, nullptr, false);
   return finding.is_object() && !finding.contains("machine_unsure") ? finding.value("host", "") : "";
@@ -142,10 +150,12 @@ Summary summarize(const std::string& report) {
     summary.change = change["kind"].get_string().value();
   summary.against = standing_in(root);
   summary.tells_of_missed = root["missed"].is_array();
-  const std::optional<bool> terminated = terminated_if_down(root);
-  summary.is_silent = summary.events == 0 && terminated == false;
-  summary.is_terminated = terminated == true && summary.kind != "restarting";
-  summary.has_vanished = summary.is_silent && root["vanished"].is_bool() && summary.kind != "restarting";
+  const Silence silence(root);
+  summary.fate = fate_in(root, silence, summary);
+  summary.is_silent = summary.events == 0 && silence.silent > silence.terminated &&
+                      (summary.fate == Fate::down || is_untold(summary.fate));
+  summary.is_terminated = is_meant(summary.fate);
+  summary.has_vanished = summary.is_silent && is_untold(summary.fate);
   for (const simdjson::dom::element activity : root["path"].get_array()) {
     const auto* kind = std::find(kPathKinds.begin(), kPathKinds.end() - 1, activity["kind"].get_string().value());
     summary.shares[kind - kPathKinds.begin()] += static_cast<float>(activity["share"].get_double());
@@ -153,16 +163,22 @@ Summary summarize(const std::string& report) {
   summary.operators = operators_of(root);
   if (!is_finding(summary.kind)) return summary;
   const Json finding = Json::parse(simdjson::minify(verdict));
+  summary.is_stuck = shows_stuck_worker(finding, summary.against) ||
+                     (finding.contains("second") && shows_stuck_worker(finding["second"], summary.against));
   Summary first = with_finding(summary, finding);
   if (finding.contains("second") && !first.incident.empty()) first.second = {with_finding(summary, finding["second"])};
   return first;
 }
 
 Summary summarize(const store::Published& report) {
-  if (report.report_bytes() < store::kLargeReportBytes) return summarize(report.report());
-  const std::string outline = store::read_outline(report);
-  // Only the rows tell whether any worker runs beside silent ones.
-  return summarize(outline.find(R"("reason":"silent")") == std::string::npos ? outline : report.report());
+  return summarize(report.report_bytes() < store::kLargeReportBytes ? report.report() : store::read_outline(report));
+}
+
+Summary with_fate(Summary summary) {
+  if (summary.fate != Fate::none) return summary;
+  if (summary.is_terminated) summary.fate = Fate::stopped;
+  if (summary.is_silent) summary.fate = summary.has_vanished ? Fate::vanished : Fate::down;
+  return summary;
 }
 
 }  // namespace holdup::api

@@ -8,6 +8,7 @@
 
 #include "api/http.hpp"
 #include "api/standing.hpp"
+#include "base/fate.hpp"
 #include "base/pack.hpp"
 #include "base/units.hpp"
 
@@ -66,9 +67,10 @@ struct Summary {
   std::string verdict;  // JSON
 
   Health health;
-  bool is_silent = false;      // nothing came from any worker, and they have not all ended
-  bool is_terminated = false;  // the job was stopped on purpose: all that have not ended were told to stop
-  bool has_vanished = false;   // it is silent, and nothing says that it failed or should be running
+  bool is_silent = false;  // nothing came from any worker, and they have not all ended
+  Fate fate = Fate::none;
+  bool is_stuck = false;                             // a worker is confirmed to be, and no objective is timing that
+  bool is_terminated = false, has_vanished = false;  // as its fate says, which a summary of 0.6.0 lacks
   // For a finding of engine 4 or later.
   std::string incident;
   bool standing = false;
@@ -87,33 +89,20 @@ struct Summary {
 
   // Whether it has a finding that has not been so since the job began.
   bool has_fault() const { return (is_finding(kind) && !standing) || (!second.empty() && second[0].has_fault()); }
-  // Whether the job has lost time in this window. A finding counts only where the report's health cannot say. A job
-  // that keeps up though a whole stage has become dearer, as after a deploy, is not harmed. Nor is one that works off a
-  // backlog.
-  bool loses_time() const {
-    if (is_terminated || has_vanished) return false;
-    if (health.loses_checkpoints) return true;
-    if (health.may_be_routine || (health.keeps_up && (kind == "slow_operator" || kind == "unknown"))) return false;
-    return health.is_bad() || is_silent || kind == "restarting" || (health.state != "fine" && has_fault() && !is_lead);
-  }
   // Whether the job is down after a failure.
-  bool has_failed() const { return kind == "restarting" && health.state == "stopped"; }
-  // A job with objectives is expected to run, so it is down even if it has only vanished.
-  bool is_down() const { return (is_silent && (!has_vanished || against.has_objectives())) || has_failed(); }
-  // Whether it is harmed in any way but a breach of an objective. To be slower is no harm while all of those are
-  // measured, but a crash is. So is a stop, unless an objective says how long one may last.
-  bool is_in_trouble() const;
-  bool is_harmed() const { return against.is_breached() || is_in_trouble(); }
+  bool has_failed() const { return kind == "restarting" && health.state == "stopped" && !is_meant(fate); }
   // The culprit's; empty if it has none, or the machine may not be at fault.
   std::string host() const;
 
   MSGPACK_DEFINE(window, generation, workers, missing, events, complete, shares, kind, share, culprit, verdict, health,
                  is_silent, incident, standing, excess, lost_ms, second, restart_helps, tells_of_missed, is_lead,
-                 is_terminated, job_version, change, has_vanished, against)
+                 is_terminated, job_version, change, has_vanished, against, fate, is_stuck)
 };
 
 // Throws if `report` is not one.
 Summary summarize(const std::string& report);
 Summary summarize(const store::Published& report);
+// For one that was saved.
+Summary with_fate(Summary summary);
 
 }  // namespace holdup::api

@@ -89,9 +89,11 @@ void finish(RollCall& call) {
   const bool lists_any = !call.silent.empty() || !call.refused.empty() || !call.replaced.empty();
   const bool may_run = !call.showings.empty() || call.before.has_sources();
   call.result.reported = !call.fenced.segments.empty() || (lists_any && may_run) || !call.missed.empty() ||
-                         !call.result.expired.empty() || any_running || (!call.lost.empty() && was_mourned);
+                         !call.result.expired.empty() || any_running || (!call.lost.empty() && was_mourned) ||
+                         call.manager_speaks;
   tidy_table(call);
-  call.result.over = !call.result.table.has_sources() && !(call.current().has_lost_lives() && empty < kLeaseWindows);
+  call.result.over = !call.result.table.has_sources() && !call.manager_speaks &&
+                     !(call.current().has_lost_lives() && empty < kLeaseWindows);
 
   call.silent.insert(call.unborn.begin(), call.unborn.end());
   call.silent.insert(call.lost.begin(), call.lost.end());
@@ -147,7 +149,7 @@ Attendance take(const cluster::SourceTable& table, const FencedWindow& fenced) {
   follow_orders(call);
   list_lives(call);
   list_owed(call);
-  note_vanishing(call);
+  decide_fate(call);
   finish(call);
   return std::move(call.result);
 }

@@ -51,7 +51,7 @@ class BareRollCall {
   }
 
   void hear(const Statement& statement) {
-    if (statement.kind == Statement::Kind::refusal) return;
+    if (statement.kind >= Statement::Kind::refusal) return;
     heard_.insert(statement.source);
     for (const wire::Life& life : statement.lives) {
       listed_.insert(life.worker);

@@ -17,7 +17,9 @@ void follow_settings(const FencedWindow& fenced, Attendance& attendance) {
   if (attendance.begins_generation || std::ranges::any_of(fenced.statements, speaks))
     std::erase_if(settings, [&](const auto& setting) { return !is_member(setting.second.source); });
   for (const wire::Statement& statement : fenced.statements) {
-    if (!speaks(statement)) continue;
+    // A job that has never run has only its manager to give them.
+    const bool stands_in = statement.kind == wire::Statement::Kind::status && sources.empty();
+    if (!speaks(statement) && !stands_in) continue;
     for (const char* name : {kObjectivesSetting, kLabelsSetting}) {
       const auto given = statement.settings.find(name);
       if (given == statement.settings.end()) continue;

@@ -53,6 +53,12 @@ std::optional<store::Published> latest_report(const cluster::Replies<cluster::Re
 
 bool is_running(const cluster::Job* job) { return job != nullptr && job->record->last == cluster::JobRecord::kOpen; }
 
+// A launcher's word opens no job. A manager's needs a report, to begin a page or to end one.
+bool opens_job(const wire::Statement& statement, const cluster::Job* job) {
+  if (statement.kind != wire::Statement::Kind::status) return statement.is_own();
+  return job != nullptr || statement.status == wire::JobStatus::down;
+}
+
 // Whether an elastic job has no room for a new source's workers. Those that have lately stopped count too.
 bool is_full(const cluster::Job* job, const wire::Statement& statement) {
   if (job == nullptr || !statement.launch.is_elastic()) return false;
@@ -88,14 +94,14 @@ wire::Task<wire::Hello::Reply> Registrar::hello(wire::Hello request) {
     co_return wire::Hello::Reply{.status = HelloStatus::refused, .reason = error.what()};
   }
   const Admit admit{{}, filing.job, filing.statement.launch.workers, filing.statement.window, 0, request.was_refused};
-  // A launcher's word opens no job.
-  if (!routing_.is_home(filing.job) && (filing.statement.is_own() || routing_.cell_of(filing.job) != 0)) {
+  const bool opens = opens_job(filing.statement, context_.ledger().job(filing.job));
+  if (!routing_.is_home(filing.job) && (opens || routing_.cell_of(filing.job) != 0)) {
     const cells::PlaceJob placing{{}, admit};
     const cells::Routing::Route route = co_await routing_.place(placing);
     if (route.refusal) co_return keep_out(*route.refusal);
     if (!route.cell.empty()) co_return wire::Hello::Reply{.reason = "the job is in another cell", .cell = route.cell};
   }
-  if (!filing.statement.is_own()) {
+  if (!opens) {
     if (!context_.mirror.fresh()) co_return defer("the cluster is not ready");
     if (!is_running(context_.ledger().job(filing.job))) co_return co_await note_stop(filing);
     co_return co_await file(filing);
@@ -138,7 +144,7 @@ wire::Task<wire::Introduction::Reply> Registrar::note_refusal(wire::Introduction
   const WindowId now = context_.open_window();
   if (!is_running(job) || now == 0) co_return {};
   const cluster::Run& run = job->table->current();
-  if (!run.sources.contains(caller.source) || !run.sources.at(caller.source).should_run) co_return {};
+  if (!run.sources.contains(caller.source) || run.sources.at(caller.source).is_refused) co_return {};
   const wire::Statement refusal{.kind = wire::Statement::Kind::refusal,
                                 .source = caller.source,
                                 .launch = run.launch,

@@ -132,6 +132,20 @@ void holdup_should_run(holdup_job* job) {
   if (job != nullptr) from(job)->should_run();
 }
 
+int holdup_tell_status(const holdup_options* options, int status, const char* reason, int64_t submitted_ms,
+                       uint32_t patience_ms) {
+  return guarded([&] {
+    if (holdup::client::switched_on("HOLDUP_DISABLE")) return 1;
+    if (status < HOLDUP_JOB_RUNNING || status > HOLDUP_JOB_STOPPED || submitted_ms < 0 ||
+        submitted_ms > INT64_MAX / holdup::kMillisecond)
+      throw holdup::Error("the status or the time of submission is out of range");
+    const holdup::client::BlockedSignals blocked;
+    holdup::client::tell_status(widen(options), static_cast<holdup::wire::JobStatus>(status), reason,
+                                submitted_ms * holdup::kMillisecond, patience_ms * holdup::kMillisecond);
+    return 1;
+  });
+}
+
 holdup_op holdup_operator(holdup_job* job, const char* name) {
   return with_job(job, [&](Job& open) { return open.add_operator(name); });
 }

@@ -19,6 +19,7 @@
 #include <set>
 #include <vector>
 
+#include "base/fate.hpp"
 #include "wire/statement.hpp"
 
 namespace holdup::cluster {
@@ -47,11 +48,13 @@ struct Source {
   WindowId outlived_in = 0;       // in which a process began while no member of its launch was heard, or 0
   bool has_left = false;          // by a new launch of its job. It is kept in case its own launch was only cut off
   bool outlasted = false;         // its launch has gone on without it, so its silence is not that of the whole launch
+  bool is_refused = false;        // by a peer, since it was last heard
 
   bool is_long_silent() const { return silent_windows >= kLeaseWindows; }
   bool operator==(const Source&) const = default;
   MSGPACK_DEFINE(began, process, workers, heard_until, silent_windows, member, set_aside, version, resumes_with,
-                 unstated, whereabouts, died_by, should_run, lives_heard, superseded, outlived_in, has_left, outlasted)
+                 unstated, whereabouts, died_by, should_run, lives_heard, superseded, outlived_in, has_left, outlasted,
+                 is_refused)
 };
 
 struct LatestLife {
@@ -102,6 +105,9 @@ struct Run {
   Nanos began_anew = 0;     // when a source last began while no other was heard, unless one of those has come back
   // A worker of each source that said goodbye while a coordinator may have been unheard, and when it was last alive.
   std::map<WorkerId, Nanos> left_unvouched;
+  Fate fate = Fate::none;                 // as its lives last showed. It outlasts them
+  std::optional<WorkerId> coordinator;    // a worker of the process that last coordinated
+  std::optional<Fate> coordinators_fate;  // once it has gone
 
   Nanos launched_at() const { return std::max(began, began_anew); }
   // It can no longer keep the process with this worker on its roster, so its reports stay partial until then.
@@ -119,7 +125,7 @@ struct Run {
   }
   bool operator==(const Run&) const = default;
   MSGPACK_DEFINE(launch, began, sources, lives, broken_at, vouches, coordinated, untracked, unused, should_run,
-                 began_anew, left_unvouched)
+                 began_anew, left_unvouched, fate, coordinator, coordinators_fate)
 };
 
 // One of a job's settings, and the process that gave it.
@@ -132,6 +138,16 @@ struct Setting {
   MSGPACK_DEFINE(began, source, text)
 };
 
+// What the job's manager last said. The fields are those of its statement.
+struct ManagersWord {
+  wire::JobStatus status = wire::JobStatus::running;
+  std::string reason, run;
+  Nanos submitted = 0, said_at = 0;
+
+  bool operator==(const ManagersWord&) const = default;
+  MSGPACK_DEFINE(status, reason, run, submitted, said_at)
+};
+
 struct SourceTable {
   std::uint32_t generation = 0;
   std::vector<Run> runs;
@@ -141,6 +157,7 @@ struct SourceTable {
   std::vector<Run> absent;                  // each has only a launch, and at least one source
   std::set<WorkerId> ordered_out;           // by an operator, since the last window
   std::map<std::string, Setting> settings;  // assembler/job_settings.hpp has the rule
+  std::optional<ManagersWord> word;
 
   const Run& current() const { return runs.front(); }
   // Whether any source of the launch is absent, and still on the roster.
@@ -163,7 +180,7 @@ struct SourceTable {
            (current().launch.is_elastic() ? !current().coordinated : current().running() < current().launch.workers);
   }
   bool operator==(const SourceTable&) const = default;
-  MSGPACK_DEFINE(generation, runs, departed, empty_windows, reopened, absent, ordered_out, settings)
+  MSGPACK_DEFINE(generation, runs, departed, empty_windows, reopened, absent, ordered_out, settings, word)
 };
 
 }  // namespace holdup::cluster

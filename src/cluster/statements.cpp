@@ -29,7 +29,9 @@ wire::Statement read_statement(std::string_view packed) {
   }
   require_stated(statement.version.size() <= kMaxVersionBytes && segment::is_clean_name(statement.version),
                  "its version is too long, or is not UTF-8");
-  require_stated(statement.kind <= Kind::refusal && statement.source != 0, "it has no kind or no source");
+  require_stated(statement.kind <= Kind::status && statement.source != 0, "it has no kind or no source");
+  require_stated(statement.status <= wire::JobStatus::stopped && segment::is_clean_name(statement.reason),
+                 "its status is unknown, or its reason is too long or is not UTF-8");
   require_stated(statement.window > 0 && statement.window < kLastStatedWindow, "its window is out of range");
   require_stated(statement.stopped_at >= 0 && window_at(statement.stopped_at) < kLastStatedWindow,
                  "its stop is out of range");

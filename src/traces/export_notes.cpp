@@ -9,7 +9,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShedWorker, worker, counted, dropped, ended)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(WindowSpec, job, generation, workers, window, earliest, given_up,
                                                 unanalysed, refused, ended, silent, missed, stated, missed_from,
                                                 expired, refused_events, terminated, accepted, handed_over, version,
-                                                shed, shed_workers, replaced, vanished, settings, ordered_objectives)
+                                                shed, shed_workers, replaced, vanished, settings, ordered_objectives,
+                                                fate, down_reason)
 }  // namespace holdup::analysis
 
 namespace holdup::traces {

@@ -13,7 +13,12 @@
 //              the source's workers are listed, and the source leaves in the window of that time. The lives that ran
 //              have failed if it says `failed`, and otherwise they and those that had failed are terminated.
 //   refusal    The source's silence shows no failure: a peer has turned it away for its token or its protocol, or its
-//              launcher declines to say how it ended.
+//              launcher declines to say how it ended. Only a launcher's has a `stopped_at`.
+//   status     The job's manager, such as Flink's JobManager, says whether the job runs as it should. It has no
+//   workers,
+//              and is no source. `began` is when the job was submitted to it, `stopped_at` is when it spoke, and the
+//              launch has only the latest run that it knows. It repeats that the job is down while it tries to mend
+//              that.
 //
 // A watermark is sent only when every segment of its own and earlier windows is settled: acknowledged, refused or
 // dropped. So once a window's watermarks are in, nothing more is on its way. Losing a statement is always safe, as it
@@ -105,8 +110,14 @@ inline constexpr WindowId kHelloWindows = 30;
 // In an elastic launch, a statement has the lives that run and those that have lately stopped, up to so many in all.
 inline constexpr std::size_t kMaxStatedLives = 2 * std::size_t{kMaxWorkers};
 
+enum class JobStatus : std::uint8_t {
+  running,  // its workers show how it does
+  down,     // it should be running, and some or all of it is not
+  stopped,  // it has finished, or was stopped on purpose
+};
+
 struct Statement {
-  enum class Kind : std::uint8_t { hello, watermark, goodbye, stop, refusal };
+  enum class Kind : std::uint8_t { hello, watermark, goodbye, stop, refusal, status };
 
   Kind kind = Kind::hello;
   SourceId source = 0;
@@ -153,7 +164,9 @@ struct Statement {
   bool failed = false;
   // Any stop on purpose will be told, so if the source falls silent with no word, it has failed.
   bool should_run = false;
-  Settings settings;  // the same in all its statements
+  Settings settings;                      // the same in all its statements
+  JobStatus status = JobStatus::running;  // only in a status, as is the next
+  std::string reason;                     // why it is down, as a sentence
 
   // Whether the source made it, and so was there.
   bool is_own() const { return kind < Kind::stop; }
@@ -163,10 +176,11 @@ struct Statement {
   bool operator==(const Statement&) const = default;
   MSGPACK_DEFINE(kind, source, launch, began, process, window, unacknowledged_from, deadline, lives, segments,
                  provisional, first_window, coordinated, vouches, version, resumes_with, untracked, whereabouts, deaths,
-                 stopped_at, failed, should_run, settings)
+                 stopped_at, failed, should_run, settings, status, reason)
 };
 
 }  // namespace holdup::wire
 
+MSGPACK_ADD_ENUM(holdup::wire::JobStatus)
 MSGPACK_ADD_ENUM(holdup::wire::LifeState)
 MSGPACK_ADD_ENUM(holdup::wire::Statement::Kind)

@@ -255,6 +255,63 @@ TEST(Kinds, LaunchesThatLeaveWorkersUnopenedAndEndCleanlyAreNotRestarting) {
   }
 }
 
+// Two processes have a worker each, and the second dies. The launches after that get only as far as the first.
+std::vector<Json> last_reports_of_partial_launches(WindowId gap, bool was_stopped) {
+  Script whole(2);
+  for (WorkerId id = 0; id < 2; ++id) {
+    whole[id].names = {"", "tm-" + std::to_string(id), "vm"};
+    for (Nanos now = 0; now < ms(5500); now += ms(50)) whole.run(id, now, "work", 1);
+  }
+  whole[1].silent_from = ms(5000);
+  whole.add(0, ms(5500), Kind::end);
+  std::vector<SealedWindow> windows = whole.cut(6);
+  if (was_stopped) windows.back().spec.terminated = {1};
+  std::string last = report_bytes(windows).back();
+  std::vector<Json> all;
+  for (const int seconds : {2, 70, 1}) {
+    Script partial(2);
+    partial[0].names = whole[0].names;
+    partial.run(0, 0, "restore");
+    partial.add(0, ms(1000) * seconds - ms(500), Kind::end);
+    windows = partial.cut(seconds, Json::parse(last)["window"].get<WindowId>() + 1 + gap);
+    for (SealedWindow& window : windows) {
+      window.spec.generation = all.size() + 2;
+      window.spec.handed_over = !all.empty();
+    }
+    all.push_back(Json::parse(last = report_bytes(windows, {}, last).back()));
+  }
+  return all;
+}
+
+TEST(Kinds, AJobIsDownIfItsLaunchesAfterALossEndBeforeAllTheirWorkersBegin) {
+  for (const WindowId gap : {0, 5}) {
+    for (const Json& report : last_reports_of_partial_launches(gap, false)) {
+      EXPECT_EQ(report["verdict"]["kind"], "restarting") << gap << report["verdict"];
+      EXPECT_EQ(report["health"]["state"], "stopped") << gap;
+    }
+    for (const Json& report : last_reports_of_partial_launches(gap, true))
+      EXPECT_NE(report["verdict"]["kind"], "restarting") << gap;
+  }
+}
+
+TEST(Kinds, TheManagersWordThatAJobIsDownOrCancelledDecidesItsVerdict) {
+  Script script = Scatterer().write(2);
+  for (WorkerId id = 0; id <= kShards; ++id) script.add(id, ms(2100), Kind::end);
+  const auto last_report = [&](Fate fate, const std::string& reason) {
+    std::vector<SealedWindow> windows = script.cut(4);
+    std::tie(windows.back().spec.fate, windows.back().spec.down_reason) = std::pair(fate, reason);
+    return Json::parse(report_bytes(windows).back());
+  };
+  const Json down = last_report(Fate::down, "It lacks slots.");
+  EXPECT_EQ(down["verdict"]["kind"], "restarting");
+  EXPECT_EQ(down["verdict"]["text"], "It lacks slots.");
+  EXPECT_EQ(down["health"]["state"], "stopped");
+
+  script[2].vitals[ms(2000)].failures = 1;
+  EXPECT_EQ(last_report(Fate::none, "")["verdict"]["kind"], "restarting");
+  EXPECT_NE(last_report(Fate::cancelled, "")["verdict"]["kind"], "restarting");
+}
+
 // As under Flink's default back-off, which grows to a minute.
 TEST(Kinds, AJobThatFailsAgainAfterEachLongWaitIsRestarting) {
   std::string last;

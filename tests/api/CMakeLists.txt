@@ -1,1 +1,1 @@
-holdup_test(api holdup_api THREADED)
+holdup_test(api holdup_api holdup_assembler THREADED)

@@ -20,7 +20,7 @@ IncidentLog log_of(const std::string& story) {
     if (letter == 'f') state = "stopped";
     if (letter == 'r' || letter == 'f') verdict = {{"kind", "restarting"}, {"incident", "r"}};
     if (letter == '?' || letter == '_' || letter == 'v') verdict["kind"] = state = "unknown";
-    if (letter == 'w') more["state"]["written_off"] = {{0, 9}};
+    if (letter == 'w') more["engine"] = 9;
     if (letter == 'v') more["vanished"] = true;
     if (letter == '_' || letter == 'w' || letter == 'v')
       more.update({{"events", 0}, {"missing", {{{"worker", 0}, {"reason", "silent"}}}}});

@@ -129,7 +129,7 @@ TEST(IncidentLog, ASecondFindingIsAnIncidentOfItsOwnAndAStandingOneComesLast) {
 TEST(IncidentLog, OnlyLostTimeCountsAsHarm) {
   const auto harmed = [](bool confirmed, const char* health) {
     const Json finding{{"kind", "slow_operator"}, {"op", "join"}, {"incident", "1"}, {"confirmed", confirmed}};
-    return summarize(make_judged(1, finding.dump(), health)).is_harmed();
+    return HarmClock().add(summarize(make_judged(1, finding.dump(), health)));
   };
   EXPECT_FALSE(harmed(true, "fine"));
   EXPECT_FALSE(harmed(false, "unknown"));
@@ -137,14 +137,15 @@ TEST(IncidentLog, OnlyLostTimeCountsAsHarm) {
   EXPECT_TRUE(harmed(false, "slower"));
 
   const Json keeping_up{{"health", {{"state", "slower"}, {"keeps_up", true}}}};
-  EXPECT_FALSE(summarize(make_judged(1, R"({"kind":"slow_operator"})", "slower", keeping_up)).is_harmed());
-  EXPECT_TRUE(summarize(make_judged(1, R"({"kind":"unexplained"})", "slower", keeping_up)).is_harmed());
+  EXPECT_FALSE(HarmClock().add(summarize(make_judged(1, R"({"kind":"slow_operator"})", "slower", keeping_up))));
+  EXPECT_FALSE(HarmClock().add(summarize(make_judged(1, R"({"kind":"skew"})", "slower", keeping_up))));
+  EXPECT_TRUE(HarmClock().add(summarize(make_judged(1, R"({"kind":"restarting"})", "slower", keeping_up))));
   const auto failing = [](int count) {
     const Json health{{"health", {{"state", "fine"}, {"failed_checkpoints", count}}}};
     return summarize(make_judged(1, R"({"kind":"slow_dependency"})", "fine", health));
   };
-  EXPECT_FALSE(failing(1).is_harmed());
-  EXPECT_TRUE(failing(2).is_harmed());
+  EXPECT_FALSE(HarmClock().add(failing(1)));
+  EXPECT_TRUE(HarmClock().add(failing(2)));
 }
 
 TEST(IncidentLog, AnIncidentGoesByItsConfirmedCulpritThoughALeadLastedLonger) {

@@ -83,6 +83,18 @@ TEST(Paging, ACrashOrAStopPagesWithinTheMinute) {
   EXPECT_EQ(windows_to_page({1, "stopped", finding("stalled"), {{"name", "progress"}, {"met", true}}}, 10), 0);
 }
 
+TEST(Paging, AStuckWorkerPagesUnlessAProgressObjectiveIsTimingIt) {
+  Json stuck = kSlowHost;
+  stuck["evidence"] = {{{"measure", "running_ms"}, {"value", 99'000}}};
+  const Json progress{{"name", "progress"}, {"met", true}};
+  const auto after = [](int seconds) { return Json{{"measures", {{"progress", seconds}}}}; };
+  EXPECT_EQ(windows_to_page({1, "slower", stuck}, 600), 60);
+  EXPECT_EQ(windows_to_page({1, "stopped", stuck, progress, after(0)}, 20), 20);
+  EXPECT_EQ(windows_to_page({1, "stopped", stuck, progress, after(99)}, 20), 0);
+  stuck["confirmed"] = false;
+  EXPECT_EQ(windows_to_page({1, "slower", stuck}, 600), 0);
+}
+
 TEST(Paging, AMomentsStopDoesNotBringALongBreachForward) {
   const Stretch breach{100, "slower", kSlowHost, objective_that(false)};
   EXPECT_FALSE(clock_after({breach, {3, "stopped", kSlowHost, objective_that(false)}}, 600).page(0, true));
@@ -104,6 +116,8 @@ TEST(Paging, APageKeepsTheCulpritThatWasConfirmedWhenItBegan) {
   const auto slower = [](int windows, const Json& verdict) { return Stretch{windows, "slower", verdict, nullptr}; };
   EXPECT_EQ(culprit_after({slower(30, skew), slower(20, kSlowHost), slower(10, lead), slower(99, skew)}),
             "slow_worker h1");
+  const Json failed{{"kind", "restarting"}, {"incident", "c"}, {"confirmed", false}};
+  EXPECT_EQ(culprit_after({{60, "stopped", failed, nullptr}}), "restarting ");
   EXPECT_EQ(culprit_after({slower(60, lead), slower(9, kSlowHost)}), "unknown ");
   EXPECT_EQ(culprit_after({slower(70, kSlowHost), {.windows = 30, .objective = nullptr}, slower(60, skew)}), "skew ");
 }

@@ -8,7 +8,7 @@ import subprocess
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
-from local_cluster import BINARY, Cluster, Json, descendants, wait_for
+from local_cluster import BINARY, Cluster, Json, descendants, job_path, wait_for
 
 HOLDUP_RUN = [str(BINARY), "run", "--"]
 STOPS = [signal.SIGINT, signal.SIGHUP, signal.SIGTERM]
@@ -64,11 +64,22 @@ def was_stopped(reports: Sequence[Json]) -> bool:
     )
 
 
+def has_closed(cluster: Cluster, job: str) -> bool:
+    """The ledger closes a job a moment before a peer has its last report, and has indexed that for its gauges."""
+    peer = cluster.peers[0]
+    status = peer.get("/api/v1/status")
+    known = [each for each in status.json()["jobs"] if each["job"] == job] if status.status == 200 else []
+    if not known or known[0]["running"] or not peer.reports(job, known[0]["published"]):
+        return False
+    return peer.get(job_path(job, "incidents")).status == 200
+
+
 def alert_for(cluster: Cluster, job: str) -> str:
     """Waits until the job has settled as gone, and returns "page", "warning" or "none"."""
     state: Json = {}
 
     def settled() -> str | None:
+        is_closed = has_closed(cluster, job)
         state.clear()
         state.update(state_of(cluster, job))
         harmed = state.get("holdup_harmed_seconds", -1)
@@ -79,7 +90,7 @@ def alert_for(cluster: Cluster, job: str) -> str:
         if harmed != 0 or state.get("silent") or state.get("failed"):
             return None
         # A job is listed as ended before its last reports, which may yet tell of a failure.
-        is_over = state["running"] is False or (state["ended"] and was_stopped(cluster.reports(job, state["last"])))
+        is_over = is_closed or (state["ended"] and was_stopped(cluster.reports(job, state["last"])))
         return "none" if is_over else None
 
     try:

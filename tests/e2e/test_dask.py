@@ -264,3 +264,33 @@ with distributed.Client(n_workers=1, host="127.0.0.1", dashboard_address="127.0.
     with dask_with(shared_cluster.environment | {"HOLDUP_JOB": "fails"}, tmp_path) as dask:
         assert dask.start("client", "-c", program).wait(3 * START_S) == 1 and "ZeroDivisionError" in dask.log("client")
     shared_cluster.wait_for_report("fails", lambda report: {"worker": 0, "reason": "silent"} in report["missing"], 30)
+
+
+@pytest.mark.parametrize(
+    "name, trouble",
+    [
+        ("hung", "dask_worker.periodic_callbacks['heartbeat'].stop()"),
+        ("broken", "setattr(dask_worker, '_update_latency', None)"),
+    ],
+    ids=["hung", "broken"],
+)
+def test_a_worker_that_is_closed_for_its_heartbeats_is_lost(
+    shared_cluster: Cluster, tmp_path: Path, name: str, trouble: str
+) -> None:
+    program = f"""import dask, distributed, sys, time
+dask.config.set({{f"distributed.{{server}}.preload": ["holdup.dask"] for server in ("scheduler", "worker")}})
+client = distributed.Client(n_workers=1, host="127.0.0.1", dashboard_address="127.0.0.1:0")
+client.submit(time.sleep, 1).result()
+(first,) = client.cluster.scheduler.workers
+client.cluster.scheduler.worker_ttl = 1
+client.run(lambda dask_worker: {trouble})
+while first in client.cluster.scheduler.workers:
+    client.sync(client.cluster.scheduler.check_worker_ttl)
+    time.sleep(0.5)
+print("gone", file=sys.stderr, flush=True)
+time.sleep(3600)
+"""
+    with dask_with(shared_cluster.environment | {"HOLDUP_JOB": name}, tmp_path) as dask:
+        dask.start("client", "-c", program)
+        wait_for(lambda: "gone" in dask.log("client"), "the worker to be closed", 3 * START_S)
+        shared_cluster.wait_for_report(name, lambda report: 1000 in (row["worker"] for row in report["missing"]))

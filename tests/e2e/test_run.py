@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 import pytest
-from endings import HOLDUP_RUN, STOPS, alert_for, await_work, lose_host, started, state_of, was_stopped
+from endings import HOLDUP_RUN, PATIENCE_S, STOPS, alert_for, await_work, lose_host, started, state_of, was_stopped
 from local_cluster import Cluster, descendants, make_credentials, wait_for
 from test_python_harmless import FROM_CHECKOUT
 
@@ -162,6 +162,38 @@ def test_an_end_that_only_the_launcher_knows(shared_cluster: Cluster, job: str) 
     if alert == "page":
         shared_cluster.wait_for_report(job, lambda report: report["missing"] and not report["events"])
     assert alert_for(shared_cluster, job) == alert
+
+
+RANK = """
+import holdup, signal, sys, time
+worker = holdup.Job("half", 2, run=sys.argv[1]).worker(int(sys.argv[2]))
+signal.signal(signal.SIGUSR1, lambda *_: sys.exit(0))
+while True:
+    worker.output()
+    time.sleep(0.01)
+"""
+
+
+def test_a_crash_pages_though_the_job_is_then_launched_in_part_and_cancelled(shared_cluster: Cluster) -> None:
+    """So does Flink until it notices that a TaskManager is dead."""
+
+    def rank(run: str, number: int) -> contextlib.AbstractContextManager[subprocess.Popen[str]]:
+        return started([sys.executable, "-c", RANK, run, number], environment(shared_cluster))
+
+    def cancel(process: subprocess.Popen[str]) -> None:
+        process.send_signal(signal.SIGUSR1)
+        assert process.wait(60) == 0
+
+    with rank("first", 0) as survivor, rank("first", 1) as victim:
+        await_work(shared_cluster, "half", 2)
+        victim.kill()
+        cancel(survivor)
+    with rank("second", 0) as survivor:
+        began = shared_cluster.wait_for_report("half", lambda report: report["generation"] == 2)["window"]
+        shared_cluster.wait_for_report("half", lambda report: report["window"] > began + 1)
+        cancel(survivor)
+    wait_for(lambda: not state_of(shared_cluster, "half")["running"], "the job to close", PATIENCE_S)
+    assert alert_for(shared_cluster, "half") == "page"
 
 
 def test_a_shell_that_succeeds_does_not_hide_a_crash(shared_cluster: Cluster) -> None:

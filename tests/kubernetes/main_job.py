@@ -31,6 +31,8 @@ def install(kubernetes: ControlPlane, credentials: Path) -> str:
     notes = kubernetes.helm("install", "holdup", ROOT / "deploy" / "helm", "--namespace=watch", *values)
     rules = kubernetes.call(f"/apis/{OPERATOR}/v1{NAMESPACE}/prometheusrules/holdup")["spec"]["groups"][0]["rules"]
     assert "HoldupPersistentCulprit" in [rule.get("alert") for rule in rules]
+    (endpoint,) = kubernetes.call(f"/apis/{OPERATOR}/v1{NAMESPACE}/podmonitors/holdup")["spec"]["podMetricsEndpoints"]
+    assert endpoint["honorLabels"], "a job's label `namespace` would be renamed"
     return str(re.findall(r"HOLDUP_CLUSTER=(\S+)", notes)[0])
 
 

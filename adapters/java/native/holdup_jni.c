@@ -62,6 +62,20 @@ NATIVE(jlong, open, jbyteArray name, jint workers, jbyteArray run, jbyteArray cl
   return (jlong)opened;
 }
 
+NATIVE(jboolean, tellStatus, jbyteArray name, jbyteArray run, jbyteArray cluster, jbyteArray credentials,
+       jbyteArray program, jbyteArray objectives, jbyteArray labels, jint status, jbyteArray reason, jlong submitted_ms,
+       jint patience_ms) {
+  const holdup_options options = {.size = sizeof options,
+                                  .job = TEXT(name),
+                                  .run = TEXT(run),
+                                  .cluster = TEXT(cluster),
+                                  .credentials = TEXT(credentials),
+                                  .program = TEXT(program),
+                                  .objectives = TEXT(objectives),
+                                  .labels = TEXT(labels)};
+  return holdup_tell_status(&options, status, TEXT(reason), submitted_ms, patience_ms) != 0;
+}
+
 NATIVE(jbyteArray, error) { return to_java(env, holdup_error()); }
 
 NATIVE(jlongArray, close, jlong job, jint flush_ms) {

@@ -11,6 +11,7 @@ spec:
     - port: https
       scheme: https
       interval: 5s
+      honorLabels: true  # or a job's own label `namespace` would be renamed
       authorization:
         credentials: {name: {{ quote .Values.credentials }}, key: reader.token}
       tlsConfig:

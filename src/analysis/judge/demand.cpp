@@ -201,6 +201,7 @@ void measure_by_first_runs(const Case& now, Past& next) {
 }  // namespace
 
 bool is_at_rest(const Case& now) {
+  if (now.seen.spec.fate == Fate::down) return false;
   const WorkerFacts* dispatcher = find_dispatcher(now);
   return dispatcher != nullptr && dispatcher->vitals.backlog == 0 && now.seen.waiting_for(*dispatcher) >= kPatience / 2;
 }

@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "analysis/judge/incident.hpp"
+
 namespace holdup::analysis {
 namespace {
 
@@ -77,6 +79,22 @@ bool has_failed_unseen(const Case& now) {
   return now.seen.spec.window == now.seen.spec.earliest && now.before.restarts > 0 && !now.before.failure.empty() &&
          std::ranges::any_of(now.seen.workers, began_earlier) &&
          2 * std::ranges::count_if(now.members, &Member::is_alive) <= std::ssize(now.members);
+}
+
+// A scheduler that has yet to notice a loss launches the job again on the dead process too, and then cancels the rest.
+// Those workers end cleanly, but the job has not finished.
+bool has_failed_to_return(const Case& now, Past& next) {
+  if (now.seen.spec.is_elastic()) return false;
+  const auto is_owed = [](const Member& member) { return member.left_over || member.life == Life::unborn; };
+  if (std::ranges::none_of(now.members, is_owed)) {
+    const auto is_lost = [&](WorkerId id) {
+      return now.members[id].absence == Member::Absence::silent && !now.seen.is_among(now.seen.spec.terminated, id);
+    };
+    next.awaits_return = next.failed_for > 0 || std::ranges::any_of(now.seen.ids(), is_lost);
+    return false;
+  }
+  const auto is_over = [&](const Member& member) { return is_owed(member) || member.has_ended(); };
+  return next.awaits_return && std::ranges::all_of(now.members, is_over) && !std::ranges::all_of(now.members, is_owed);
 }
 
 // An elastic job does not start again, but replaces the workers that die. A large one loses a few all the time.
@@ -160,12 +178,32 @@ void count_restarts(const Case& now, Verdict& verdict) {
   const bool is_down = (next.failed_for > 0 || (next.restarts > 0 && next.lost != Culprit())) &&
                        std::ranges::none_of(now.members, [](const Member& m) { return m.is_alive(); });
   const bool loses_workers = keeps_losing_workers(now, next);
-  if (next.restarts >= kRestarts || is_down) {
+  const bool stays_down = has_failed_to_return(now, next);
+  if (now.seen.spec.fate == Fate::cancelled) {
+    forget_failure();
+    std::tie(next.restarts, next.awaits_return, next.lost) = std::tuple(0, false, Culprit());
+  } else if (next.restarts >= kRestarts || is_down || stays_down) {
     name_as_restarting({"restarts", next.restarts}, verdict);
   } else if (loses_workers && verdict.symptom.halted.empty() &&
              std::ranges::all_of(verdict.findings, may_come_of_deaths)) {
     name_as_restarting({"deaths", next.deaths.count}, verdict);
   }
+}
+
+void heed_manager(const Case& now, Verdict& verdict) {
+  if (now.seen.spec.down_reason.empty()) return;
+  const Trouble kind = verdict.findings.empty() ? Trouble::unexplained : verdict.findings.front().culprit.kind;
+  const bool is_harmed = verdict.health == Verdict::Health::stopped || verdict.health == Verdict::Health::slower;
+  if (is_harmed && kind == Trouble::restarting) verdict.findings.front().confirmed = true;
+  if (is_harmed && (kind == Trouble::restarting || kind == Trouble::silent_worker)) return;
+  const bool works = now.seen.total(&WorkerSummary::sent) + now.seen.total(&WorkerSummary::outputs) > 0;
+  verdict = {.health = works ? Verdict::Health::slower : Verdict::Health::stopped,
+             .cost = works ? 0 : kOne,
+             .next = std::move(verdict.next)};
+  verdict.next.incident = now.before.incident;
+  name_as_restarting({"managers_word", 1}, verdict);
+  verdict.findings.front().confirmed = true;
+  follow_incident(now, verdict);
 }
 
 }  // namespace holdup::analysis

@@ -168,10 +168,7 @@ Ratio loss_of(const Verdict& verdict) {
   return std::min(finding.excess, timed ? beyond(evidence.value, evidence.typical) : kOne);
 }
 
-}  // namespace
-
-Verdict reach_verdict(const Case& now) {
-  if (is_idle(now)) return find_idle(now);
+Verdict judge_events(const Case& now) {
   Verdict verdict;
   verdict.next = now.before;
   Past& next = verdict.next;
@@ -227,6 +224,14 @@ Verdict reach_verdict(const Case& now) {
     verdict.health = Verdict::Health::unknown;
   // A job that has ended has lost no speed.
   if (verdict.findings.empty() && std::ranges::none_of(now.members, &Member::is_alive)) verdict.symptom.harm.reset();
+  return verdict;
+}
+
+}  // namespace
+
+Verdict reach_verdict(const Case& now) {
+  Verdict verdict = is_idle(now) ? find_idle(now) : judge_events(now);
+  heed_manager(now, verdict);
   return verdict;
 }
 

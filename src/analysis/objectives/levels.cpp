@@ -34,9 +34,10 @@ struct Scene {
 // holdup has seen nothing of the job that it can go by, through no fault of the job's.
 bool is_own_gap(const Case& now) { return now.seen.spec.unanalysed != Unanalysed::no; }
 
-// Each worker has ended, was told to stop, or was lost from an elastic job that carried on without it.
+// The seal says so, or each worker has ended, was told to stop, or was lost from an elastic job that carried on.
 bool is_over(const Case& now) {
   const WindowSpec& spec = now.seen.spec;
+  if (spec.fate != Fate::none) return is_meant(spec.fate);
   const auto is_done = [&](WorkerId id) {
     const Member& member = now.members[id];
     return now.seen.is_among(spec.terminated, id) || member.written_off > 0 ||

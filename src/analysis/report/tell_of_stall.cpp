@@ -145,6 +145,8 @@ class StallTeller : Teller {
 
   Words restarting() const {
     const std::string lost = place(culprit_.process, culprit_.host);
+    if (evidence_.measure == "managers_word")
+      return {now_.seen.spec.down_reason, "Find the cause in the job's logs, and start it again or cancel it."};
     if (evidence_.measure == "deaths") {
       return {fmt::format("The job keeps losing workers and replacing them: it has done so {} times in a row.",
                           evidence_.value),

@@ -137,6 +137,7 @@ void write_gaps(const Case& now, JsonWriter& json) {
   json.numbers_if_any("expired", spec.expired);
   json.flag("given_up", spec.given_up);
   json.flag("vanished", spec.vanished);
+  if (spec.fate != Fate::none) json.string("fate", kFateNames.at(static_cast<std::size_t>(spec.fate)));
   json.number_if_any("shed_ms", spec.shed * kSliceLength / kMillisecond);
   if (const Unanalysed why = spec.unanalysed; why != Unanalysed::no)
     json.string("unanalysed", why == Unanalysed::too_large  ? "too_large"

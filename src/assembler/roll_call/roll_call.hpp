@@ -75,6 +75,7 @@ struct RollCall {
   std::map<segment::Key, Origin> origins;
   Overlaps overlaps{fenced.window};
   bool any_analysed = false;
+  bool manager_speaks = false;  // so the window has a report, and the job stays open
   // Those that sources state of a worker whose latest life is another's, the oldest source first.
   std::map<std::tuple<Nanos, SourceId, WorkerId>, LatestLife> rival_lives;
   std::map<std::size_t, cluster::Turnout> turnouts;                // by elastic run
@@ -115,8 +116,12 @@ void follow_orders(RollCall& call);
 void list_lives(RollCall& call);
 void list_owed(RollCall& call);
 
-// vanishing.cpp
-void note_vanishing(RollCall& call);
+// fate.cpp
+void decide_fate(RollCall& call);
+
+// manager.cpp
+// Returns the fate that the job's manager gives it, if its word holds.
+std::optional<Fate> hear_manager(RollCall& call, bool is_at_work);
 
 // relaunches.cpp
 void note_relaunches(RollCall& call);

@@ -32,5 +32,8 @@ Exit exit_with(int status);
 // With `none` it says only that nobody will tell how they ended.
 // Returns why that could not be told by the deadline, or nothing.
 std::string tell_of_exit(const Account& account, Exit exit, std::chrono::steady_clock::time_point deadline);
+// The same for the account's `identity`, which is a status. With a `program`, its job's name is only a default.
+std::string tell_as_manager(const Account& account, const std::string& program,
+                            std::chrono::steady_clock::time_point deadline);
 
 }  // namespace holdup::client

@@ -95,6 +95,24 @@ wire::LifeState state_after(Exit exit) {
   return exit == Exit::failure ? wire::LifeState::failed : wire::LifeState::ended;
 }
 
+void tell_status(const holdup_options& options, wire::JobStatus status, const char* reason, Nanos submitted,
+                 Nanos patience) {
+  const fork_gate::Inside inside;
+  Account account = settings_of(checked(options), credentials_of(options));
+  const bool is_down = status == wire::JobStatus::down;
+  if (is_down && text(reason).empty()) throw Error("a job that is down needs a reason");
+  wire::Statement& word = account.identity;
+  word.kind = wire::Statement::Kind::status;
+  word.launch.run = run_of(options);
+  word.began = submitted;
+  word.settings = stated_in(options);
+  word.status = status;
+  if (is_down) word.reason = segment::clean_name(reason);
+  const std::string problem = tell_as_manager(account, segment::clean_name(text(options.program)),
+                                              std::chrono::steady_clock::now() + std::chrono::nanoseconds(patience));
+  if (!problem.empty()) throw Error(problem);
+}
+
 Job::Job(const holdup_options& options, std::optional<wire::Credentials> credentials)
     : shared_roster_(std::make_shared<Roster>(
           options.workers, options.ring_events == 0 ? 0 : std::max(options.ring_events, kLeastRingEvents),

@@ -23,6 +23,10 @@ struct BadSettings : Error {
 // What becomes of the lives that are open when their job is closed.
 wire::LifeState state_after(Exit exit);
 
+// holdup_tell_status. Throws Error if the cluster could not be told.
+void tell_status(const holdup_options& options, wire::JobStatus status, const char* reason, Nanos submitted,
+                 Nanos patience);
+
 // What a holdup_job is: a roster, and the thread that ships its events. Thread-safe.
 class Job : public std::enable_shared_from_this<Job> {
  public:

@@ -53,7 +53,7 @@ public final class Job implements AutoCloseable {
    * @throws UnsatisfiedLinkError if it cannot be loaded on this machine
    */
   public static Job open(String name, int workers, Options options) {
-    if (!System.getenv().getOrDefault("HOLDUP_DISABLE", "").matches("0?")) {
+    if (isTurnedOff()) {
       return off();
     }
     Native.load();
@@ -62,6 +62,10 @@ public final class Job implements AutoCloseable {
         options.pacedFromNs, options.quiet, Native.bytes(options.program), Native.bytes(options.objectives),
         Native.bytes(options.labels));
     return opened == Native.BAD_SETTINGS ? new Job(0, error()) : new Job(checked(opened), "");
+  }
+
+  static boolean isTurnedOff() {
+    return !System.getenv().getOrDefault("HOLDUP_DISABLE", "").matches("0?");
   }
 
   /** A job that records nothing, and needs no library. */

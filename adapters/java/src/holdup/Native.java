@@ -121,6 +121,9 @@ final class Native {
 
   static native void shouldRun(long job);
 
+  static native boolean tellStatus(byte[] name, byte[] run, byte[] cluster, byte[] credentials, byte[] program,
+      byte[] objectives, byte[] labels, int status, byte[] reason, long submittedMs, int patienceMs);
+
   static native boolean withdrawEnds(long job);
 
   static native void withdrawClosedEnds(int flushMs);

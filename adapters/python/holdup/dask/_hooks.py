@@ -21,7 +21,9 @@ guard = Guard("Dask")
 
 
 def is_failure(reason_for_closing: object) -> bool:
-    return str(reason_for_closing).endswith("fail-hard")
+    """An error of the worker's own, or heartbeats for lack of which the scheduler has its nanny restart it."""
+    reason = str(reason_for_closing)
+    return reason.endswith(("fail-hard", "heartbeat-error")) or reason.startswith("check-worker-ttl")
 
 
 def surround(

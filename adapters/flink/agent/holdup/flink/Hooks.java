@@ -42,6 +42,9 @@ public final class Hooks {
       final var graph = execution.getVertex().getExecutionGraphAccessor();
       final boolean streaming = !graph.isDynamic() && Roster.isStreaming((ExecutionGraph) graph);
       factory.holdupTag(streaming ? new Roster((ExecutionGraph) graph) : NOT_STREAMING);
+      if (!streaming) {
+        Submission.follow(graph.getJobID(), null);
+      }
     }
     return factory.holdupTag();
   }

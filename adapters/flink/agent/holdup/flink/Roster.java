@@ -29,14 +29,14 @@ final class Roster {
   private static final Set<ExecutionState> ALIVE =
       Set.of(ExecutionState.DEPLOYING, ExecutionState.INITIALIZING, ExecutionState.RUNNING);
 
+  final String program;
   private final ExecutionGraph graph;
   private final Map<JobVertexID, Integer> firstWorkers = new HashMap<>();
   private final Map<JobVertexID, String> operators = new HashMap<>();
   private final Map<ExecutionVertex, Execution> deployed = new HashMap<>();
   private final Map<ConsumerVertexGroup, int[]> knownReceivers = new IdentityHashMap<>();
-  private final String program;
   private int workers;
-  private String run;
+  private volatile String run;
   private ExecutionVertex repeater;
 
   Roster(ExecutionGraph graph) {
@@ -51,12 +51,27 @@ final class Roster {
       operators.put(vertex.getJobVertexId(), use == 1 ? name : name + " #" + use);
     }
     program = Names.isDefaultOfJob(graph.getJobName()) ? "vertices " + uses.hashCode() : null;
+    run = Submission.follow(graph.getJobID(), this);
   }
 
   /** Whether all of a graph's subtasks run at once, and pass on their results as they go. */
   static boolean isStreaming(ExecutionGraph graph) {
     return graph.getAllIntermediateResults().values().stream()
         .allMatch(result -> result.getResultType().mustBePipelinedConsumed());
+  }
+
+  String run() {
+    return run;
+  }
+
+  /** The subtasks that have neither finished nor a place to run. Any thread may ask. */
+  int countLacking() {
+    int lacking = 0;
+    for (ExecutionVertex subtask : graph.getAllExecutionVertices()) {
+      final ExecutionState state = subtask.getExecutionState();
+      lacking += ALIVE.contains(state) || state == ExecutionState.FINISHED ? 0 : 1;
+    }
+    return lacking;
   }
 
   synchronized Assignment assign(Execution execution, TaskDeploymentDescriptor descriptor) {
@@ -66,8 +81,8 @@ final class Roster {
     result.program = program;
     result.run = runOf(execution);
     result.workers = workers;
-    result.objectives = graph.getJobConfiguration().getString("holdup.objectives", System.getenv("HOLDUP_OBJECTIVES"));
-    result.labels = graph.getJobConfiguration().getString("holdup.labels", System.getenv("HOLDUP_LABELS"));
+    result.objectives = Submission.setting(graph.getJobConfiguration(), "holdup.objectives", "HOLDUP_OBJECTIVES");
+    result.labels = Submission.setting(graph.getJobConfiguration(), "holdup.labels", "HOLDUP_LABELS");
     result.firstSenders = subtask.getJobVertex().getInputs().stream()
         .mapToInt(input -> firstWorkers.get(input.getProducer().getJobVertexId()))
         .toArray();
@@ -158,7 +173,8 @@ final class Roster {
   // A run lasts until Flink has replaced all of its executions. When only one region fails over, the rest go on
   // recording, so its subtasks come back into the same run.
   private String runOf(Execution execution) {
-    if (deployed.entrySet().stream().allMatch(old -> old.getKey().getCurrentExecutionAttempt() != old.getValue())) {
+    if (!deployed.isEmpty()
+        && deployed.entrySet().stream().allMatch(old -> old.getKey().getCurrentExecutionAttempt() != old.getValue())) {
       deployed.clear();
       run = UUID.randomUUID().toString();
     }

@@ -17,6 +17,7 @@ final class DriverSide implements DriverPlugin {
   private volatile Session session;
   private volatile DriverTimeline timeline;
   private volatile Executors executors;
+  private volatile FailedStreams streams;
   private volatile ParentProcess python;
 
   /** Returns the settings for the executors, or none if they are to stay off. */
@@ -32,10 +33,11 @@ final class DriverSide implements DriverPlugin {
       python = IS_CHILD_OF_PYTHON ? ParentProcess.watch() : null;
       timeline = new DriverTimeline(session);
       executors = new Executors(session.job, spark::isStopped);
+      streams = new FailedStreams(session);
       session.job.coordinate();
       session.job.shouldRun();
       final ListenerQueue queue = new ListenerQueue(
-          spark, new Listener(guard, timeline, executors, context.conf().getInt("spark.task.cpus", 1)));
+          spark, new Listener(guard, timeline, executors, streams, context.conf().getInt("spark.task.cpus", 1)));
       guard.keepSampling(new DriverSampler(session.job, timeline, queue));
       passedOn.putAll(settings);
     });
@@ -56,6 +58,9 @@ final class DriverSide implements DriverPlugin {
       guard.run(this::followPython);
     }
     guard.stop();
+    if (streams != null) {
+      streams.close();
+    }
     if (timeline != null) {
       timeline.end();
     }

@@ -29,6 +29,7 @@ final class Listener extends SparkListener {
   private final Guard guard;
   private final DriverTimeline timeline;
   private final Executors executors;
+  private final FailedStreams failedStreams;
   private final int cpusPerTask;
   private final StageNames names = new StageNames();
   private final Map<Long, Query> queries = new HashMap<>();
@@ -36,10 +37,11 @@ final class Listener extends SparkListener {
   private final Map<Integer, Action> actionOfStage = new HashMap<>();
   private Streams streams;  // null until Spark SQL is known to be there
 
-  Listener(Guard guard, DriverTimeline timeline, Executors executors, int cpusPerTask) {
+  Listener(Guard guard, DriverTimeline timeline, Executors executors, FailedStreams failedStreams, int cpusPerTask) {
     this.guard = guard;
     this.timeline = timeline;
     this.executors = executors;
+    this.failedStreams = failedStreams;
     this.cpusPerTask = cpusPerTask;
   }
 
@@ -130,6 +132,7 @@ final class Listener extends SparkListener {
     // An application may be run without Spark SQL's classes.
     if (event.getClass().getName().startsWith("org.apache.spark.sql.")) {
       guard.run(() -> onSqlEvent(event));
+      guard.run(() -> failedStreams.on(event));
     }
   }
 

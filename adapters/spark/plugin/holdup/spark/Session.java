@@ -21,6 +21,8 @@ final class Session {
   private static final Logger LOG = LoggerFactory.getLogger(Session.class);
   private static final int RING_EVENTS = 16_384;
 
+  final String name;
+  final Options options;
   final Job job;
   private final String process;
   private final Map<String, Integer> ops = new ConcurrentHashMap<>();
@@ -29,15 +31,16 @@ final class Session {
   /** The process's own environment overrides the driver's cluster and credentials. */
   Session(Map<String, String> settings, String executorId) {
     process = "executor-" + executorId;
-    job = Job.open(settings.get("job"), Job.ELASTIC,
-        new Options()
-            .run(settings.get("run"))
-            .ringEvents(RING_EVENTS)
-            .program(settings.get("program"))
-            .objectives(settings.get("objectives"))
-            .labels(settings.get("labels"))
-            .cluster(variable("HOLDUP_CLUSTER", settings.get("cluster")))
-            .credentials(variable("HOLDUP_CREDENTIALS", settings.get("credentials"))));
+    name = settings.get("job");
+    options = new Options()
+        .run(settings.get("run"))
+        .ringEvents(RING_EVENTS)
+        .program(settings.get("program"))
+        .objectives(settings.get("objectives"))
+        .labels(settings.get("labels"))
+        .cluster(variable("HOLDUP_CLUSTER", settings.get("cluster")))
+        .credentials(variable("HOLDUP_CREDENTIALS", settings.get("credentials")));
+    job = Job.open(name, Job.ELASTIC, options);
     if (!job.isOpen() && !job.problem().isEmpty()) {
       throw new IllegalArgumentException(job.problem());
     }
@@ -65,8 +68,8 @@ final class Session {
   }
 
   /** The worker begins in a wait. */
-  Worker open(int number, String name) {
-    final Worker worker = job.worker(number, name, process, Utils.localHostName());
+  Worker open(int number, String workersName) {
+    final Worker worker = job.worker(number, workersName, process, Utils.localHostName());
     workers.add(worker);
     // Pools of threads and Python's processes do its work, so the plugin measures their time itself.
     worker.setThread(Worker.NO_THREAD);

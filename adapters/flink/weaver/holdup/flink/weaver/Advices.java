@@ -4,6 +4,7 @@ import holdup.flink.Alignment;
 import holdup.flink.Hooks;
 import holdup.flink.Keys;
 import holdup.flink.Link;
+import holdup.flink.Submission;
 import holdup.flink.Subtask;
 import holdup.flink.Tagged;
 import holdup.flink.Vitals;
@@ -16,6 +17,7 @@ import net.bytebuddy.asm.Advice.OnMethodEnter;
 import net.bytebuddy.asm.Advice.OnMethodExit;
 import net.bytebuddy.asm.Advice.Return;
 import net.bytebuddy.asm.Advice.This;
+import org.apache.flink.api.common.JobID;
 import org.apache.flink.api.common.eventtime.WatermarkAlignmentParams;
 import org.apache.flink.runtime.checkpoint.channel.InputChannelInfo;
 import org.apache.flink.runtime.deployment.TaskDeploymentDescriptor;
@@ -27,6 +29,7 @@ import org.apache.flink.runtime.io.network.partition.ResultSubpartition;
 import org.apache.flink.runtime.io.network.partition.ResultSubpartition.BufferAndBacklog;
 import org.apache.flink.runtime.io.network.partition.consumer.InputChannel;
 import org.apache.flink.runtime.io.network.partition.consumer.InputChannel.BufferAndAvailability;
+import org.apache.flink.runtime.jobmaster.JobManagerRunner;
 import org.apache.flink.runtime.metrics.TimerGauge;
 import org.apache.flink.runtime.operators.coordination.CoordinatorStore;
 import org.apache.flink.runtime.source.event.WatermarkAlignmentEvent;
@@ -46,6 +49,27 @@ import org.apache.flink.streaming.runtime.watermarkstatus.WatermarkStatus;
  */
 final class Advices {
   private Advices() {}
+
+  interface TakeJob {
+    @OnMethodExit(suppress = Throwable.class)
+    static void exit(@Argument(0) Object plan, @Return JobManagerRunner runner) throws ReflectiveOperationException {
+      Submission.submitted(plan, runner);
+    }
+  }
+
+  interface CancelJob {
+    @OnMethodEnter(suppress = Throwable.class)
+    static void enter(@Argument(0) JobID id) {
+      Submission.cancelled(id);
+    }
+  }
+
+  interface StopCluster {
+    @OnMethodEnter(suppress = Throwable.class)
+    static void enter() {
+      Submission.clusterIsStopping();
+    }
+  }
 
   interface Deploy {
     @OnMethodExit(suppress = Throwable.class)

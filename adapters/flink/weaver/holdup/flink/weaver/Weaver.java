@@ -37,6 +37,7 @@ public final class Weaver {
   private static final String STREAMING = "org.apache.flink.streaming.";
   private static final String TASKS = STREAMING + "runtime.tasks.";
   private static final String TABLE = "org.apache.flink.table.runtime.operators.";
+  private static final String DISPATCHER = RUNTIME + "dispatcher.Dispatcher";
   private static final String FACTORY = RUNTIME + "deployment.TaskDeploymentDescriptorFactory";
   private static final String DESCRIPTOR = RUNTIME + "deployment.TaskDeploymentDescriptor";
   private static final String ATTEMPT_ID = RUNTIME + "executiongraph.ExecutionAttemptID";
@@ -81,6 +82,9 @@ public final class Weaver {
   private void plan() {
     List.of(FACTORY, DESCRIPTOR, ATTEMPT_ID, TASK, SUBPARTITION, POOL, EXECUTOR, REQUEST).forEach(this::tag);
     hook(FACTORY, named("createDeploymentDescriptor"), "Deploy");
+    hook(DISPATCHER, named("createJobMasterRunner"), "TakeJob");
+    hook(DISPATCHER, named("cancelJob"), "CancelJob");
+    hook(DISPATCHER, named("shutDownCluster"), "StopCluster");
     hook(RUNTIME + "taskexecutor.TaskExecutor", named("submitTask"), "Submit");
     hook(RUNTIME + "taskexecutor.TaskExecutor", named("disconnectJobManagerConnection"), "Disconnect");
     hook(RUNTIME + "executiongraph.Execution", named("suspend"), "GiveUp");

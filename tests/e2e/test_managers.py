@@ -1,0 +1,101 @@
+"""Flink's JobManager and Spark's driver say whether a job should be running. The soak waits for a real alert."""
+
+import contextlib
+import subprocess
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+from endings import PATIENCE_S, SURELY_DOWN_S, await_work, state_of
+from local_cluster import ROOT, Cluster, wait_for
+from local_flink import Flink
+from local_prometheus import ask, scraping
+from local_spark import Spark
+
+JOB = "orders"
+STREAM = """
+import os, time
+from pyspark.sql import SparkSession
+
+spark = SparkSession.builder.getOrCreate()
+
+def write(batch, _):
+    batch.count()
+    if os.path.exists("poison"):
+        raise ValueError("a bad row")
+
+while True:
+    query = spark.readStream.format("rate").load().writeStream.queryName("settle").foreachBatch(write).start()
+    while query.isActive or os.path.exists("poison"):
+        time.sleep(0.2)
+"""
+
+
+class Pager:
+    def __init__(self, cluster: Cluster, is_firing: Callable[[], bool] | None) -> None:
+        self.cluster, self.is_firing = cluster, is_firing
+
+    def harmed(self) -> float:
+        return float(state_of(self.cluster, JOB).get("holdup_harmed_seconds", -1))
+
+    def await_page(self, words: str) -> None:
+        self.cluster.wait_for_report(JOB, lambda report: words in report["verdict"].get("text", ""), PATIENCE_S)
+        wait_for(lambda: self.harmed() >= SURELY_DOWN_S, "the job to be harmed", PATIENCE_S)
+        assert self.cluster.run("why", "--job", JOB).returncode != 0
+        if self.is_firing:
+            wait_for(self.is_firing, "the page", PATIENCE_S)
+
+    def await_quiet(self) -> None:
+        wait_for(lambda: self.harmed() == 0 and not (self.is_firing and self.is_firing()), "the page's end", PATIENCE_S)
+
+
+@pytest.fixture
+def pager(cluster: Cluster, tmp_path: Path, live: bool) -> Iterator[Pager]:
+    with scraping(cluster, tmp_path) if live else contextlib.nullcontext("") as prometheus:
+        firing = 'ALERTS{alertname="HoldupPersistentCulprit",alertstate="firing"}'
+        yield Pager(cluster, (lambda: bool(ask(prometheus, firing))) if live else None)
+
+
+@pytest.mark.parametrize("version, scheduler", [("1.20.1", "Adaptive"), ("2.2.0", "Default")])
+def test_a_flink_job_pages_while_it_waits_for_a_drained_task_manager_until_it_is_cancelled(
+    pager: Pager, tmp_path: Path, version: str, scheduler: str
+) -> None:
+    subprocess.run([ROOT / "adapters/flink/build"], check=True)
+    settings = {"taskmanager.numberOfTaskSlots": 1, "parallelism.default": 2, "jobmanager.scheduler": scheduler}
+    with Flink(tmp_path, pager.cluster.address, settings, version=version) as flink:
+        job_id = flink.submit(JOB, "Shipments", flink.faults, "keyed")
+        await_work(pager.cluster, JOB, 2)
+        for number in (1, 2) if scheduler == "Adaptive" else (2,):  # it would go on with one
+            flink.task_managers[number].terminate()
+        pager.cluster.wait_for_report(JOB, lambda report: report.get("fate") == "down", PATIENCE_S)
+        pager.await_page("")
+        flink.cancel(job_id)
+        pager.cluster.wait_for_report(JOB, lambda report: report.get("fate") == "cancelled")
+        pager.await_quiet()
+
+
+def test_a_flink_job_whose_deploy_fails_pages_until_one_succeeds(pager: Pager, tmp_path: Path) -> None:
+    subprocess.run([ROOT / "adapters/flink/build"], check=True)
+    with Flink(tmp_path, pager.cluster.address, {"parallelism.default": 1}) as flink:
+        options = [f"-Dpipeline.name={JOB}", "-Dholdup.labels=owner=payments", "-s", str(tmp_path / "no savepoint")]
+        with contextlib.suppress(subprocess.CalledProcessError):
+            flink.run_client("Shipments", flink.faults, options=options)
+        pager.await_page("Flink says that the job has failed")
+        assert state_of(pager.cluster, JOB)["labels"] == {"owner": "payments"}
+        flink.submit(JOB, "Shipments", flink.faults)
+        pager.await_quiet()
+
+
+@pytest.mark.parametrize("version", ["3.5.5", "4.1.2"])
+def test_a_spark_application_pages_until_its_failed_query_starts_again(
+    pager: Pager, tmp_path: Path, version: str
+) -> None:
+    subprocess.run([ROOT / "adapters/spark/build"], check=True)
+    (tmp_path / "stream.py").write_text(STREAM)
+    with Spark(tmp_path, pager.cluster.environment, version) as spark:
+        spark.submit(JOB, "local[1]", ["stream.py"], {"spark.holdup.objectives": "progress=10m"})
+        await_work(pager.cluster, JOB, 2)
+        (tmp_path / "poison").touch()
+        pager.await_page("The streaming query 'settle' has failed")
+        (tmp_path / "poison").unlink()
+        pager.await_quiet()
