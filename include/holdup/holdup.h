@@ -86,8 +86,9 @@ enum holdup_status { HOLDUP_JOB_RUNNING, HOLDUP_JOB_DOWN, HOLDUP_JOB_STOPPED };
 /* For an engine's manager, which knows what the workers cannot show, and needs no open job. A job that is down should
  * be running and is not, wholly or in part, and `reason` says why in a sentence. Repeat that every 5 s while the job
  * may come back, and say when it runs again. One that is stopped has finished or was cancelled, and does not page.
- * `options` name the job and its latest run. `submitted_ms`, since the Unix epoch, tells two submissions apart. Waits
- * up to `patience_ms` for the cluster. Returns 1, or 0 with the reason in holdup_error. */
+ * `options` name the job and its latest run; it also speaks for runs that differ from that only after a slash.
+ * `submitted_ms`, since the Unix epoch, tells two submissions apart. Waits up to `patience_ms` for the cluster. Returns
+ * 1, or 0 with the reason in holdup_error. */
 HOLDUP_API int holdup_tell_status(const holdup_options* options, int status, const char* reason, int64_t submitted_ms,
                                   uint32_t patience_ms);
 

@@ -44,6 +44,6 @@ Facts::Harm harm_of(const Summary& report) {
 
 }  // namespace
 
-Facts facts_of(const Summary& report) { return {presence_of(report), harm_of(report)}; }
+Facts facts_of(const Summary& report) { return {presence_of(report), harm_of(report), !report.is_unseen}; }
 
 }  // namespace holdup::api

@@ -150,6 +150,7 @@ Summary summarize(const std::string& report) {
     summary.change = change["kind"].get_string().value();
   summary.against = standing_in(root);
   summary.tells_of_missed = root["missed"].is_array();
+  summary.is_unseen = root["cluster_away"].is_bool();
   const Silence silence(root);
   summary.fate = fate_in(root, silence, summary);
   summary.is_silent = summary.events == 0 && silence.silent > silence.terminated &&

@@ -69,6 +69,7 @@ struct Summary {
   Health health;
   bool is_silent = false;  // nothing came from any worker, and they have not all ended
   Fate fate = Fate::none;
+  bool is_unseen = false;                            // it lacks events because the cluster was away
   bool is_stuck = false;                             // a worker is confirmed to be, and no objective is timing that
   bool is_terminated = false, has_vanished = false;  // as its fate says, which a summary of 0.6.0 lacks
   // For a finding of engine 4 or later.
@@ -96,7 +97,7 @@ struct Summary {
 
   MSGPACK_DEFINE(window, generation, workers, missing, events, complete, shares, kind, share, culprit, verdict, health,
                  is_silent, incident, standing, excess, lost_ms, second, restart_helps, tells_of_missed, is_lead,
-                 is_terminated, job_version, change, has_vanished, against, fate, is_stuck)
+                 is_terminated, job_version, change, has_vanished, against, fate, is_stuck, is_unseen)
 };
 
 // Throws if `report` is not one.

@@ -11,17 +11,17 @@ namespace holdup {
 
 // Of the fates of a job's parts, the one that is later in this list is the job's.
 enum class Fate : std::uint8_t {
-  none,       // it runs, or its workers have ended
-  stopped,    // its processes were told to stop
-  cancelled,  // its manager or an operator says that it is over, whatever had failed
-  excused,    // it is silent, for a reason that is no failure of its own
-  vanished,   // it is silent, and nothing says why
-  down,       // it should be running, and is not
+  none,      // it runs, or its workers have ended
+  stopped,   // its processes were told to stop
+  over,      // its manager, its coordinator or an operator has ended it, whatever had failed
+  excused,   // it is silent, for a reason that is no failure of its own
+  vanished,  // it is silent, and nothing says why
+  down,      // it should be running, and is not
 };
 
-inline constexpr std::array<std::string_view, 6> kFateNames{"", "stopped", "cancelled", "excused", "vanished", "down"};
+inline constexpr std::array<std::string_view, 6> kFateNames{"", "stopped", "over", "excused", "vanished", "down"};
 
-constexpr bool is_meant(Fate fate) { return fate == Fate::stopped || fate == Fate::cancelled; }
+constexpr bool is_meant(Fate fate) { return fate == Fate::stopped || fate == Fate::over; }
 constexpr bool is_untold(Fate fate) { return fate == Fate::excused || fate == Fate::vanished; }
 
 }  // namespace holdup

@@ -309,7 +309,7 @@ TEST(Kinds, TheManagersWordThatAJobIsDownOrCancelledDecidesItsVerdict) {
 
   script[2].vitals[ms(2000)].failures = 1;
   EXPECT_EQ(last_report(Fate::none, "")["verdict"]["kind"], "restarting");
-  EXPECT_NE(last_report(Fate::cancelled, "")["verdict"]["kind"], "restarting");
+  EXPECT_NE(last_report(Fate::over, "")["verdict"]["kind"], "restarting");
 }
 
 // As under Flink's default back-off, which grows to a minute.

@@ -205,6 +205,17 @@ TEST_P(Ending, AnotherSubmissionThatFailsBesideARunningJobIsQuiet) {
   EXPECT_THAT(alerts(), IsQuiet());
 }
 
+TEST_P(Ending, AManagersWordHoldsThroughItsOwnRestarts) {
+  constexpr int kLaunches = 100;
+  for (int each = 0; each < kLaunches; ++each) {
+    const int from = seconds_later(2 * each), to = from + 15;
+    add({"a/" + std::to_string(each), launch.workers}, {{0, from, to}, {1, from, to}}, to);
+  }
+  keep_saying_down(0, 2 * kLaunches);
+  say(2 * kLaunches, JobStatus::stopped);
+  EXPECT_THAT(alerts(), Pages(0, 2 * kLaunches, 2 * kLaunches + HarmClock::kRecoveryWindows));
+}
+
 TEST_P(Ending, ACancelAfterAFailureIsQuiet) {
   promising = {process(LifeState::running), process(LifeState::ended)};
   keep_saying_down(3, 20);

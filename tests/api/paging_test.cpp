@@ -95,6 +95,14 @@ TEST(Paging, AStuckWorkerPagesUnlessAProgressObjectiveIsTimingIt) {
   EXPECT_EQ(windows_to_page({1, "slower", stuck}, 600), 0);
 }
 
+TEST(Paging, SecondsThatHoldupMissedNeitherAddToASpellNorEndIt) {
+  Json away = kSilence;
+  away["cluster_away"] = true;
+  const Stretch harm{50, "slower", kSlowHost, nullptr}, outage{200, "stopped", kSlowHost, nullptr, away};
+  EXPECT_EQ(clock_after({harm, outage}, 0).seconds(0, true), 50);
+  EXPECT_FALSE(clock_after({harm, outage}, 0).page(0, true));
+}
+
 TEST(Paging, AMomentsStopDoesNotBringALongBreachForward) {
   const Stretch breach{100, "slower", kSlowHost, objective_that(false)};
   EXPECT_FALSE(clock_after({breach, {3, "stopped", kSlowHost, objective_that(false)}}, 600).page(0, true));

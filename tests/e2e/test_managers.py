@@ -70,7 +70,7 @@ def test_a_flink_job_pages_while_it_waits_for_a_drained_task_manager_until_it_is
         pager.cluster.wait_for_report(JOB, lambda report: report.get("fate") == "down", PATIENCE_S)
         pager.await_page("")
         flink.cancel(job_id)
-        pager.cluster.wait_for_report(JOB, lambda report: report.get("fate") == "cancelled")
+        pager.cluster.wait_for_report(JOB, lambda report: report.get("fate") == "over")
         pager.await_quiet()
 
 

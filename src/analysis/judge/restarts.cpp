@@ -179,7 +179,7 @@ void count_restarts(const Case& now, Verdict& verdict) {
                        std::ranges::none_of(now.members, [](const Member& m) { return m.is_alive(); });
   const bool loses_workers = keeps_losing_workers(now, next);
   const bool stays_down = has_failed_to_return(now, next);
-  if (now.seen.spec.fate == Fate::cancelled) {
+  if (now.seen.spec.fate == Fate::over) {
     forget_failure();
     std::tie(next.restarts, next.awaits_return, next.lost) = std::tuple(0, false, Culprit());
   } else if (next.restarts >= kRestarts || is_down || stays_down) {

@@ -64,7 +64,7 @@ class Signs {
 
   // Nothing while it is there. One that is silent beside workers with events is only cut off from the cluster.
   std::optional<Fate> of_coordinator(WorkerId worker, const LatestLife& life) const {
-    if (life.state == LifeState::ended) return Fate::none;
+    if (life.state == LifeState::ended) return Fate::over;
     if (stays(life.source) || (life.state <= LifeState::expired && has_events())) return std::nullopt;
     return of_life(worker, life, false);
   }
@@ -98,7 +98,7 @@ class Signs {
   // A stop takes a whole job, so a process that goes silent while another stays has failed.
   Fate of_life(WorkerId worker, const LatestLife& life, bool another_stays) const {
     if (life.state == LifeState::ended) return Fate::none;
-    if (call_.before.ordered_out.contains(worker)) return Fate::cancelled;
+    if (call_.before.ordered_out.contains(worker)) return Fate::over;
     if (life.written_off && !run_.launch.is_elastic()) return Fate::none;
     if (life.state == LifeState::terminated) return Fate::stopped;
     if (life.state == LifeState::failed || run_.should_run) return Fate::down;
@@ -133,7 +133,6 @@ void follow_coordinator(const RollCall& call, const Signs& signs, Run& run) {
 Fate fate_of_launch(const Signs& signs, const Run& run) {
   if (run.coordinators_fate == Fate::down) return Fate::down;
   if (signs.is_at_work()) return Fate::none;
-  if (run.coordinators_fate == Fate::none) return std::min(signs.of_lives(), Fate::stopped);
   return run.coordinators_fate.value_or(signs.of_lives());
 }
 

@@ -19,9 +19,17 @@ bool replaces(const ManagersWord& word, const ManagersWord& last) {
   return word.said_at > last.said_at && (word.submitted >= last.submitted || last.status != JobStatus::down);
 }
 
+// Runs whose names differ only after a slash are of one submission.
+bool is_about(const ManagersWord& word, const Run& run) {
+  const auto submission = [](std::string_view name) { return name.substr(0, name.find('/')); };
+  return submission(word.run) == submission(run.launch.run);
+}
+
+// A manager that keeps restarting its job will say when that has worked.
 bool has_lapsed(const RollCall& call, const Run& run, const ManagersWord& word, bool is_at_work) {
-  if (run.began > word.said_at) return true;
-  const Nanos stop = word.run == run.launch.run ? kLongestCancel : kWindDown;
+  const bool is_retry = word.status == JobStatus::down && word.run != run.launch.run && is_about(word, run);
+  if (run.began > word.said_at && !is_retry) return true;
+  const Nanos stop = is_about(word, run) ? kLongestCancel : kWindDown;
   const Nanos lease = word.status == JobStatus::stopped ? stop : Nanos{kLeaseWindows} * kWindowLength;
   return is_at_work && word.said_at + lease < call.start;
 }
@@ -47,8 +55,8 @@ std::optional<Fate> hear_manager(RollCall& call, bool is_at_work) {
   if (word && has_lapsed(call, run, *word, is_at_work)) word.reset();
   if (!word || word->status == JobStatus::running) return std::nullopt;
   // Another submission of a job that runs may fail or be cancelled, which says nothing of this one.
-  if (is_at_work && word->run != run.launch.run) return std::nullopt;
-  if (word->status == JobStatus::stopped) return Fate::cancelled;
+  if (is_at_work && !is_about(*word, run)) return std::nullopt;
+  if (word->status == JobStatus::stopped) return Fate::over;
   call.manager_speaks |= call.start < word->said_at + kRepeatedWithin;
   call.result.spec.down_reason = word->reason;
   return Fate::down;

@@ -90,7 +90,7 @@ final class Native {
 
   static native int watchProcess(long id);
 
-  static native int collectedStatus(int watched);
+  static native int collectedStatus(int watched, int ifUnknown);
 
   static native long[] close(long job, int flushMs);
 

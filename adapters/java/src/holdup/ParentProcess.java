@@ -29,10 +29,10 @@ public final class ParentProcess {
 
   /**
    * For a JVM that is exiting. The parent may have let it go while cleaning up, so this waits for as long as the parent
-   * is busy, up to about 5 s. The status is as `wait` gives it. It is 0 if the parent lives on, and before Linux 6.15
-   * once the parent has been collected.
+   * is busy, up to about 5 s. The status is as `wait` gives it. It is 0 if the parent lives on. Before Linux 6.15 it
+   * is unknown once the parent has been collected.
    */
-  public int awaitStatus() {
+  public int awaitStatus(int ifUnknown) {
     try {
       int asleep = 0;
       for (int look = 0; look < MOST_LOOKS && asleep < MOST_LOOKS_ASLEEP; look++) {
@@ -47,7 +47,7 @@ public final class ParentProcess {
       }
       return 0;
     } catch (IOException collected) {
-      return Native.collectedStatus(descriptor);
+      return Native.collectedStatus(descriptor, ifUnknown);
     }
   }
 }

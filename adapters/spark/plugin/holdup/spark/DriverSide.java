@@ -74,12 +74,12 @@ final class DriverSide implements DriverPlugin {
     final ParentProcess parent = python;
     try {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-        if (DriverTimeline.isFailure(parent.awaitStatus())) {
+        if (DriverTimeline.isFailure(parent.awaitStatus(timeline.likelyStatus()))) {
           Job.withdrawClosedEnds(Session.FLUSH_MS);
         }
       }));
     } catch (IllegalStateException exiting) {
-      timeline.programExited(parent.awaitStatus());
+      timeline.programExited(parent.awaitStatus(timeline.likelyStatus()));
     }
   }
 

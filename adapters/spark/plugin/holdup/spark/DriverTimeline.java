@@ -43,6 +43,7 @@ final class DriverTimeline {
   private final Set<Integer> jobs = new HashSet<>();
   private int queries;
   private boolean quiet;
+  private boolean lastTaskThrew;
   private long lastEventMs;
   private State state = State.IDLE;
 
@@ -160,6 +161,15 @@ final class DriverTimeline {
 
   synchronized boolean isWorking() {
     return state == State.SCHEDULES || state == State.RUNS_PROGRAM;
+  }
+
+  synchronized void taskEnded(boolean succeeded) {
+    lastTaskThrew = !succeeded;
+  }
+
+  /** Of a program whose own cannot be read: few go on to exit with 0 when their last task has thrown. */
+  synchronized int likelyStatus() {
+    return lastTaskThrew ? 1 << Byte.SIZE : 0;
   }
 
   /** For a program in another process. Its status is as `wait` gives it. */

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
+import org.apache.spark.ExceptionFailure;
 import org.apache.spark.ExecutorLostFailure;
 import org.apache.spark.Resubmitted$;
 import org.apache.spark.SparkContext;
@@ -116,6 +117,9 @@ final class Listener extends SparkListener {
   public synchronized void onTaskEnd(SparkListenerTaskEnd task) {
     guard.run(() -> {
       final Action action = actionOfStage.get(task.stageId());
+      if (task.reason() instanceof Success$ || task.reason() instanceof ExceptionFailure) {
+        timeline.taskEnded(task.reason() instanceof Success$);
+      }
       if (action != null && task.reason() instanceof Success$) {
         action.ranTasks = true;
         action.records += task.taskMetrics() == null ? 0 : task.taskMetrics().inputMetrics().recordsRead();
