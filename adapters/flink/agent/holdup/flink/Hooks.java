@@ -29,6 +29,7 @@ public final class Hooks {
   public static void deploying(Tagged factory, Execution execution, TaskDeploymentDescriptor descriptor) {
     try {
       final Object roster = rosterOf(factory, execution);
+      Submission.deploying(descriptor.getJobId(), roster instanceof Roster ? (Roster) roster : null);
       ((Tagged) (Object) descriptor)
           .holdupTag(roster instanceof Roster ? ((Roster) roster).assign(execution, descriptor).encode() : roster);
     } catch (RuntimeException | LinkageError failure) {
@@ -42,9 +43,6 @@ public final class Hooks {
       final var graph = execution.getVertex().getExecutionGraphAccessor();
       final boolean streaming = !graph.isDynamic() && Roster.isStreaming((ExecutionGraph) graph);
       factory.holdupTag(streaming ? new Roster((ExecutionGraph) graph) : NOT_STREAMING);
-      if (!streaming) {
-        Submission.follow(graph.getJobID(), null);
-      }
     }
     return factory.holdupTag();
   }

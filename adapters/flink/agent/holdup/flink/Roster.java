@@ -5,7 +5,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.flink.runtime.deployment.TaskDeploymentDescriptor;
@@ -26,7 +25,7 @@ import org.apache.flink.runtime.util.EnvironmentInformation;
 
 /** On the JobManager: numbers one execution graph's subtasks, vertex by vertex from the sources, and names its runs. */
 final class Roster {
-  private static final Set<ExecutionState> ALIVE =
+  static final Set<ExecutionState> ALIVE =
       Set.of(ExecutionState.DEPLOYING, ExecutionState.INITIALIZING, ExecutionState.RUNNING);
 
   final String program;
@@ -36,7 +35,7 @@ final class Roster {
   private final Map<ExecutionVertex, Execution> deployed = new HashMap<>();
   private final Map<ConsumerVertexGroup, int[]> knownReceivers = new IdentityHashMap<>();
   private int workers;
-  private volatile String run;
+  private String run;
   private ExecutionVertex repeater;
 
   Roster(ExecutionGraph graph) {
@@ -51,17 +50,12 @@ final class Roster {
       operators.put(vertex.getJobVertexId(), use == 1 ? name : name + " #" + use);
     }
     program = Names.isDefaultOfJob(graph.getJobName()) ? "vertices " + uses.hashCode() : null;
-    run = Submission.follow(graph.getJobID(), this);
   }
 
   /** Whether all of a graph's subtasks run at once, and pass on their results as they go. */
   static boolean isStreaming(ExecutionGraph graph) {
     return graph.getAllIntermediateResults().values().stream()
         .allMatch(result -> result.getResultType().mustBePipelinedConsumed());
-  }
-
-  String run() {
-    return run;
   }
 
   /** The subtasks that have neither finished nor a place to run. Any thread may ask. */
@@ -173,10 +167,9 @@ final class Roster {
   // A run lasts until Flink has replaced all of its executions. When only one region fails over, the rest go on
   // recording, so its subtasks come back into the same run.
   private String runOf(Execution execution) {
-    if (!deployed.isEmpty()
-        && deployed.entrySet().stream().allMatch(old -> old.getKey().getCurrentExecutionAttempt() != old.getValue())) {
+    if (deployed.entrySet().stream().allMatch(old -> old.getKey().getCurrentExecutionAttempt() != old.getValue())) {
       deployed.clear();
-      run = UUID.randomUUID().toString();
+      run = Submission.nextRun(graph.getJobID());
     }
     deployed.put(execution.getVertex(), execution);
     return run;

@@ -5,10 +5,12 @@ import holdup.Options;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.flink.api.common.JobID;
 import org.apache.flink.api.common.JobStatus;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.runtime.executiongraph.AccessExecutionGraph;
+import org.apache.flink.runtime.executiongraph.Execution;
 import org.apache.flink.runtime.jobgraph.JobType;
 import org.apache.flink.runtime.jobmaster.JobManagerRunner;
 import org.apache.flink.runtime.jobmaster.JobManagerRunnerResult;
@@ -23,14 +25,16 @@ public final class Submission {
 
   private final String name;
   private final Configuration settings;
-  private final String firstRun = UUID.randomUUID().toString();
+  private final String id = UUID.randomUUID().toString();
+  private final AtomicInteger runs = new AtomicInteger();
+  private final Failovers failovers = new Failovers();
   private final Manager manager;
   private volatile Roster roster;
 
-  private Submission(String name, JobID id, Configuration settings) {
+  private Submission(String name, JobID job, Configuration settings) {
     this.name = name;
     this.settings = settings;
-    manager = new Manager(Names.ofJob(name, id), this::options, this::trouble, this::exiting);
+    manager = new Manager(Names.ofJob(name, job), this::options, this::trouble, this::exiting);
   }
 
   /** `plan` is a JobGraph, or from Flink 2.0 on any ExecutionPlan. */
@@ -61,21 +65,28 @@ public final class Submission {
     clusterStops = true;
   }
 
-  /**
-   * The job has a new execution graph, whose roster is null if it is not recorded. Returns the name for that graph's
-   * first run. The job's very first has the name that holdup may know already, so that a default name keeps its form.
-   */
-  static String follow(JobID id, Roster roster) {
+  public static void failing(Execution execution, Throwable failure) {
+    final Submission submission = BY_JOB.get(execution.getVertex().getJobId());
+    if (submission != null && Roster.ALIVE.contains(execution.getState())) {
+      submission.failovers.failed(failure);
+    }
+  }
+
+  /** One of the job's subtasks is being deployed. Its graph's roster is null if that is not recorded. */
+  static void deploying(JobID id, Roster roster) {
     final Submission submission = BY_JOB.get(id);
-    if (submission == null) {
-      return UUID.randomUUID().toString();
-    }
-    if (roster == null) {
+    if (submission != null && roster == null) {
       submission.manager.withdraw();
+    } else if (submission != null) {
+      submission.roster = roster;
+      submission.failovers.deployed();
     }
-    final String run = submission.roster == null ? submission.firstRun : UUID.randomUUID().toString();
-    submission.roster = roster;
-    return run;
+  }
+
+  /** The name for the job's next run. holdup may know the first already, so that a default name keeps its form. */
+  static String nextRun(JobID id) {
+    final Submission submission = BY_JOB.get(id);
+    return submission == null ? UUID.randomUUID().toString() : submission.id + "/" + submission.runs.incrementAndGet();
   }
 
   private static Object ask(Object plan, String method) throws ReflectiveOperationException {
@@ -88,10 +99,9 @@ public final class Submission {
 
   private Options options() {
     final Roster latest = roster;
-    final String run = latest == null ? null : latest.run();
     final String unknownProgram = Names.isDefaultOfJob(name) ? "no vertices" : null;
     return new Options()
-        .run(run == null ? firstRun : run)
+        .run(id + "/" + Math.max(runs.get(), 1))
         .program(latest == null ? unknownProgram : latest.program)
         .objectives(setting(settings, "holdup.objectives", "HOLDUP_OBJECTIVES"))
         .labels(setting(settings, "holdup.labels", "HOLDUP_LABELS"))
@@ -103,18 +113,22 @@ public final class Submission {
     if (latest == null) {
       return "Flink has been given the job, and has not started it.";
     }
+    final String loop = failovers.loop();
     final int lacking = latest.countLacking();
-    return lacking == 0 ? null : "Flink should be running the job, but " + lacking + " of its subtasks are down.";
+    return loop != null || lacking == 0
+        ? loop
+        : "Flink should be running the job, but " + lacking + " of its subtasks are down.";
   }
 
   // The result is null if the runner itself failed.
   private void ended(JobManagerRunnerResult result) {
-    final AccessExecutionGraph graph = result == null ? null : result.getExecutionGraphInfo().getArchivedExecutionGraph();
+    final AccessExecutionGraph graph =
+        result == null ? null : result.getExecutionGraphInfo().getArchivedExecutionGraph();
     final JobStatus status = graph == null ? JobStatus.FAILED : graph.getState();
     if (status == JobStatus.FAILED) {
       final String failure = graph == null || graph.getFailureInfo() == null
           ? ""
-          : " with " + graph.getFailureInfo().getException().getOriginalErrorClassName();
+          : " with " + Failovers.classOf(graph.getFailureInfo().getException());
       manager.failed("Flink says that the job has failed" + failure + ", and will not start it again.");
     } else if (status != JobStatus.SUSPENDED || clusterStops || Hooks.wasToldToStop()) {
       manager.stopped();

@@ -57,6 +57,13 @@ final class Advices {
     }
   }
 
+  interface Fail {
+    @OnMethodEnter(suppress = Throwable.class)
+    static void enter(@This Execution execution, @Argument(0) Throwable failure) {
+      Submission.failing(execution, failure);
+    }
+  }
+
   interface CancelJob {
     @OnMethodEnter(suppress = Throwable.class)
     static void enter(@Argument(0) JobID id) {

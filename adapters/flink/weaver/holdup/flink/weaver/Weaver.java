@@ -83,6 +83,7 @@ public final class Weaver {
     List.of(FACTORY, DESCRIPTOR, ATTEMPT_ID, TASK, SUBPARTITION, POOL, EXECUTOR, REQUEST).forEach(this::tag);
     hook(FACTORY, named("createDeploymentDescriptor"), "Deploy");
     hook(DISPATCHER, named("createJobMasterRunner"), "TakeJob");
+    hook(RUNTIME + "executiongraph.Execution", named("processFail"), "Fail");
     hook(DISPATCHER, named("cancelJob"), "CancelJob");
     hook(DISPATCHER, named("shutDownCluster"), "StopCluster");
     hook(RUNTIME + "taskexecutor.TaskExecutor", named("submitTask"), "Submit");
