@@ -126,3 +126,23 @@ The gate's 1,400 seeds are fixed, but any new call or timing gives each another 
 `holdup synth` exits with 1 if it recorded late, and five tests of other things required 0. They now accept both. Real processes also get 70% of the cores in place of 85%. With that, a run from a clean clone on 16 cores had no failure from starvation. It took 32 minutes and 469 of CPU, and one test of the page failed, on what reads as a race between a search and a link.
 
 `test_a_reopened_worker_whose_process_exits_in_an_outage_is_listed` failed once in a later run. Its stored reports were right: the worker was listed from the second in which it had opened again. That second came four later than the test had assumed, apparently because the peers were slow to die. The test now waits for the next window if that happens, as a second reader proposed.
+
+## Failures by chance in CI
+
+The first two were traced in [the unlanded work](unlanded/teams-and-history.md), and their fixes are ported. The other two that CI met were the product's: 1610 and 1836.
+
+**Nothing was evicted.** `synth --virtual` takes its seed from the clock unless it is given one. The test's five faults came 2 s apart on one host, and the judge joins such faults into one incident, as it should. Ten seeds gave two to four incidents, and three fit in the quota.
+
+**A stack lacked its line.** A sampler reads a thread's stack and then asks the kernel what the thread is blocked on. A thread that moves on in between gives a sample with the stack of one call and the address of the next. This is by reading. Verdicts rest on many samples, so the product is unchanged.
+
+| test | change | why it is as strict |
+|---|---|---|
+| `test_the_latest_pins_outlive_every_disk` | It has a seed, its faults are 4 s apart, and it waits for the job's last report. | It keeps every assertion, and also demands five incidents. |
+| `test_the_events_have_the_key_the_line_and_the_service`, `test_an_elastic_python_job_shows_a_key_only_if_asked` | The service withholds its answers, and the sample is of a worker that is known to be blocked. | Each still judges one sample, chosen by its address alone. |
+| `test_an_incident_outlives_its_raw_events` | It waits for the last report before it lists the incident. | The incident's end is bounded, and can now only be later. |
+| `test_a_fed_trace_is_judged_as_analyze_judges_it` | It waits for the gauge of workers while the trace is fed. | It demands the same series and value. |
+| `test_a_rank_that_finalizes_amid_an_exception_*` | It waits for the first report that lists anyone, as the rank's close and its exit may fall in two windows. | It demands the same list, by the window in which the launcher exited. It no longer forbids the earlier report. |
+| `test_workers_that_fall_silent_are_listed_with_their_host_and_replay` | It looks for the loss only after the complete report that it waited for. | It demands the same list. |
+| The virtual jobs of some twenty files | They have `--seed=1`. | No assertion changed, and no fault scenario was touched. |
+
+**A shared compiler cache can hold a wrong object.** ccache hashes a file, and `scripts/runner/slot` then waits for a free core before the compiler reads it again. A header that was edited in that wait gave an object with the new layout under the old hash, and another checkout's program crashed in `free`. The gate now has ccache compile the text that it hashed.

@@ -71,6 +71,7 @@ class Runner:
         self.scratch.chmod(0o755)  # some tests start programs as other users
         self.environment = {"CCACHE_BASEDIR": str(ROOT), "CCACHE_NOHASHDIR": "1", **os.environ} | {
             "PATH": f"{HERE}:{os.environ['PATH']}",
+            "CCACHE_NOCPP2": "1",  # a file may change while its compiler waits for a slot
             "CCACHE_PREFIX": f"slot {os.environ.get('CCACHE_PREFIX', '')}",
             "HOLDUP_SLOTS": str(self.scratch / "slots"),
             "HOLDUP_SLOT_PRIORITY": "0",

@@ -3,6 +3,7 @@
 import json
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -15,6 +16,7 @@ BUILD_PREVIOUS = ROOT / "scripts/build-previous"
 RELEASES = subprocess.check_output([BUILD_PREVIOUS], text=True).split()
 KNEW_NO_PROCESSES = ("12ef6d5", "5e0184b", "5d27c27")
 STATED_NO_PROCESS_IDS = (*KNEW_NO_PROCESSES, "2a8abeb7")
+HAD_NO_JOBS_PROTOCOL = (*STATED_NO_PROCESS_IDS, "91d9e291")
 SMALL_JOB = ("--virtual", "--workers=6", "--rate=1000", "--json")
 
 
@@ -122,8 +124,8 @@ def test_what_a_release_stored_outlives_a_crash_an_upgrade_and_a_lost_disk(relea
 
         wait_for(lambda: sum(int(report["events"]) for report in relaunched()) == events, "the relaunch's reports")
         reports = first.reports("live")
-        # The old run could not say goodbye, and may be running on. Nothing else is missing once it has been replaced.
-        owed = 0 if release in KNEW_NO_PROCESSES else 8
+        # A run that is refused cannot say goodbye, and may be running on. Nothing else is missing once it is replaced.
+        owed = 8 if release in HAD_NO_JOBS_PROTOCOL and release not in KNEW_NO_PROCESSES else 0
         old_run = [{"worker": worker, "reason": "refused", "replaced": True} for worker in range(owed)]
         last_heard = max(report["window"] for report in reports if len(report["workers"]) == 8 and report["events"])
         for window, report in enumerate(relaunched()[2:], relaunched()[2]["window"]):
@@ -151,7 +153,24 @@ def test_what_a_release_stored_outlives_a_crash_an_upgrade_and_a_lost_disk(relea
         assert stored(first, "past", tmp_path) == before
 
 
-@pytest.mark.parametrize("release", RELEASES)
+@pytest.mark.parametrize("release", [each for each in RELEASES if each not in HAD_NO_JOBS_PROTOCOL])
+def test_a_job_runs_through_an_upgrade_and_loses_no_event(release: str, tmp_path: Path) -> None:
+    old = program_of(release)
+    with Cluster(tmp_path / "cluster", binary=old) as cluster:
+        job = start_old_job(cluster, old, "--job=j", *SMALL_JOB)
+        cluster.wait_for_report("j", lambda report: report["previous"])
+        for peer in cluster.peers:
+            peer.kill()
+        for peer in cluster.peers:
+            switch(peer, BINARY)
+        upgraded = time.time()
+        cluster.wait_for_report("j", lambda report: report["window"] > upgraded + 5)
+        counts = stop(job)
+        assert counts["acknowledged"] == counts["recorded"]
+        assert_whole_chain(reports_holding(cluster.peers[0], "j", int(counts["recorded"])))
+
+
+@pytest.mark.parametrize("release", HAD_NO_JOBS_PROTOCOL)
 def test_an_old_library_is_told_what_to_do_and_its_job_runs_on(release: str, cluster: Cluster) -> None:
     job = start_old_job(cluster, program_of(release), "--job=old", "--workers=2", "--duration=4s", "--json")
     wait_for(lambda: "another release" in cluster.run("status").stdout, "the status to name the job's machine")
