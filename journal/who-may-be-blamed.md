@@ -41,5 +41,6 @@ The random jobs have no cut-off host beside a later hang, and no process whose h
 ## The port
 
 The fixes of [1431 to 1453](measures-after-first-contact.md), [1500 to 1506](first-contact-flink-3.md#afterwards) and [1505 to 1691](measures-of-real-programs.md) come from [the unlanded work](unlanded/teams-and-history.md), with their tests and recordings. Their entries keep the figures of that tree. A script undid its renaming and its new types, and the remaining hunks were chosen by hand.
+Five of its recordings had fields at the end of each window's specification that 0.7.0 uses for other things, so those were cut off.
 That work also deleted seven rules which its jobs did not need. They are kept here, since each was written for a tester's case and their removal fixes nothing. All its tests pass with them in place.
 Of [its fixes to the adapters](adapters-against-their-engines.md), PyTorch's are ported. Spark's (1662, 1666, 1667) are not yet.

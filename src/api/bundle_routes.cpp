@@ -230,7 +230,9 @@ Response serve_range(const Call& call, std::shared_ptr<void> slot) {
 
 Response get_pins(const Call& call) {
   Json pins = Json::array();
-  for (const Pinned& pin : search_pins(call).found) {
+  const PinSearch search = search_pins(call);
+  if (search.found.empty()) search.require_reach();
+  for (const Pinned& pin : search.found) {
     pins.push_back({{"from", pin.windows.from}, {"to", pin.windows.to}, {"bytes", pin.bytes}});
   }
   return json_response({{"pins", std::move(pins)}});

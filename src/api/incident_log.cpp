@@ -9,6 +9,8 @@
 #include <nlohmann/json.hpp>
 #include <ranges>
 
+#include "api/paging.hpp"
+
 namespace holdup::api {
 namespace {
 
@@ -34,7 +36,10 @@ void IncidentLog::add(const Summary& summary) {
           .events = static_cast<float>(summary.events),
           .kind = kind == kVerdictKinds.end() ? kUnknown : static_cast<std::uint8_t>(kind - kVerdictKinds.begin()),
           .complete = summary.complete,
-          .goes_on = summary.generation == latest_.generation || summary.tells_of_missed});
+          .goes_on = summary.generation == latest_.generation || summary.tells_of_missed,
+          .was_down = facts_of(latest_).presence == Facts::Presence::down,
+          .is_breached = summary.against.is_breached(),
+          .meets_all = std::ranges::all_of(summary.against.objectives, &ObjectiveState::is_met)});
   if (is_finding(summary.kind)) {
     row.incident = add_finding(summary);
     row.weight = weight_of(summary);
@@ -130,11 +135,14 @@ std::vector<Incident> IncidentLog::incidents(Windows range, std::size_t limit) c
   return found;
 }
 
-std::optional<Windows> IncidentLog::first_unreported(Windows range) const {
+std::optional<Windows> IncidentLog::first_unreported(Windows range) const { return first_gap(range, &Row::goes_on); }
+std::optional<Windows> IncidentLog::first_downtime(Windows range) const { return first_gap(range, &Row::was_down); }
+
+std::optional<Windows> IncidentLog::first_gap(Windows range, bool Row::*before) const {
   for (auto row = std::ranges::upper_bound(rows_, range.from, {}, &Row::window); row != rows_.end(); ++row) {
     const Windows between{row == rows_.begin() ? range.from : std::prev(row)->window + 1, row->window - 1};
     if (between.from > range.to) break;
-    if (row->goes_on && between.from <= between.to) return between;
+    if ((*row).*before && between.from <= between.to) return between;
   }
   return std::nullopt;
 }
@@ -185,8 +193,8 @@ Json IncidentLog::incidents_json(const std::string& job, Windows range, std::siz
   return Json::parse(incidents_text(job, range, limit, is_live));
 }
 
-// The peak of the incident with most findings, a standing one last; or else a report that cannot vouch for the job; or
-// the busiest.
+// The peak of the incident with most findings, a standing one last; or else a report of a breach, or one that cannot
+// vouch for the job; or the busiest.
 const IncidentLog::Row& IncidentLog::most_telling(Rows::const_iterator begin, Rows::const_iterator end) const {
   std::map<Serial, int> findings;
   for (auto row = begin; row != end; ++row) {
@@ -198,8 +206,8 @@ const IncidentLog::Row& IncidentLog::most_telling(Rows::const_iterator begin, Ro
   const Serial serial = worst == findings.end() ? 0 : worst->first;
   const WindowId peak = serial == 0 ? 0 : entry(serial).incident.peak.window;
   return *std::ranges::max_element(begin, end, {}, [&](const Row& row) {
-    return std::tuple(row.incident == serial, row.window == peak, row.weight, row.kind == kUnknown, !row.complete,
-                      row.events, row.window);
+    return std::tuple(row.incident == serial, row.window == peak, row.weight, row.is_breached, row.kind == kUnknown,
+                      !row.complete, !row.meets_all, row.events, row.window);
   });
 }
 

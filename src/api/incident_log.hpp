@@ -55,6 +55,8 @@ class IncidentLog {
   std::vector<Incident> incidents(Windows range, std::size_t limit) const;
   // The first gap in the reports that overlaps `range`, and in which the job ran: the cluster was down or out of reach.
   std::optional<Windows> first_unreported(Windows range) const;
+  // The first gap that overlaps `range`, in which the job was down after a failure.
+  std::optional<Windows> first_downtime(Windows range) const;
   std::optional<Incident> first_incident_from(WindowId onset) const;
 
   // The bodies of the routes `timeline` and `incidents`. No incident is ongoing unless the job `is_live`.
@@ -74,7 +76,9 @@ class IncidentLog {
     float share = 0, weight = 0, events = 0;
     std::uint8_t kind = 0;  // in kVerdictKinds
     bool complete = false, harmed = false;
-    bool goes_on = false;  // the job ran just before this window
+    bool goes_on = false;                        // the job ran just before this window
+    bool was_down = false;                       // or it was down until this window
+    bool is_breached = false, meets_all = true;  // of its objectives
   };
   using Rows = std::deque<Row>;
 
@@ -90,6 +94,7 @@ class IncidentLog {
     std::vector<Description> descriptions;
   };
 
+  std::optional<Windows> first_gap(Windows range, bool Row::*before) const;
   Serial add_finding(const Summary& report);
   Entry& entry_for(const Summary& report);
   const Entry& entry(Serial serial) const;

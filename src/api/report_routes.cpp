@@ -234,6 +234,8 @@ Response get_timeline(const Call& call) {
     const Windows asked = call.asked().from == 0 ? range : call.asked();
     if (const auto missed = unreported_in(history, call.job, asked); missed && !timeline.contains("aged_out"))
       timeline["unreported"] = *missed;
+    if (const auto down = history.first_downtime(asked))
+      timeline["down"] = fmt::format("job '{}' was down after a failure {}", call.job, describe(*down));
     return json_response(timeline);
   });
 }

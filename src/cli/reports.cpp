@@ -115,7 +115,9 @@ int print_published(const Options& options, Cluster& cluster) {
   const Json jobs = cluster.jobs();
   const Json job = Cluster::choose_job(jobs, options.job);
   const api::Windows range = options.range.windows(cluster_time(jobs), job);
-  int code = tell_if_cut_off(jobs, job, range) && options.range.given() ? kExitError : 0;
+  int code = tell_if_cut_off(jobs, job, range) && (options.range.given() || job.value("last", Json()).is_null())
+                 ? kExitError
+                 : 0;
   if (job.value("aged_out", false)) throw Error(printable(api::all_aged_out(job.at("job"))));
   if (job.at("last").is_null()) return code;
   const api::Windows held{job.at("first"), job.at("last")};

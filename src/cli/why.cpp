@@ -88,7 +88,7 @@ Answer answer_range(const Options& options, Cluster& cluster, const Json& job, N
   }
   const Json timeline = cluster.get_json(api::job_path(name, "timeline") + range_query(range) + "&buckets=1");
   const Json& buckets = timeline.at("buckets");
-  const std::string lacking = lacking_in(timeline);
+  const std::string lacking = timeline.value("down", lacking_in(timeline));
   if (!lacking.empty()) {
     warn(options, [&](const Terminal& terminal) {
       return terminal.paragraph(Style::warning, "Cannot tell for all of that range: " + lacking + ".") + '\n';
@@ -108,7 +108,8 @@ Answer answer_range(const Options& options, Cluster& cluster, const Json& job, N
   const bool awaited = job.at("last") < range.to && (job.value("overdue", false) || is_running(job)) &&
                        !(options.range.to.empty() && is_current(job));
   if (awaited) warn(options, unreported);
-  const bool in_part = awaited || !lacking.empty();
+  const bool is_unwatched = job.contains("refused") && job.at("last") < range.to;
+  const bool in_part = awaited || is_unwatched || !lacking.empty();
 
   if (options.json) {
     print(line);

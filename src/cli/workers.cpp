@@ -24,8 +24,12 @@ Json with_all_rows(Cluster& cluster, const std::string& job, WindowId window) {
   traces::BundleReader bundle(input);
   traces::Pool pool;
   std::string report;
-  const auto keep = [&](const std::string& recomputed, const std::string& /*published*/) { report = recomputed; };
+  // Once the raw events are gone, the bundle is a whole pin.
+  const auto keep = [&](const std::string& recomputed, const std::string& /*published*/) {
+    if (Json::parse(recomputed).at("window") == window) report = recomputed;
+  };
   replay(bundle, pool, keep, [](analysis::WindowSpec& spec) { spec.focus = UINT32_MAX; });
+  if (report.empty()) throw Error(fmt::format("the events of window {} are no longer kept", window));
   return Json::parse(report);
 }
 

@@ -208,6 +208,14 @@ TEST_F(Export, ThroughAPeerThatIsCutOffIsLeftToAnother) {
   EXPECT_THAT([&] { get(28, 35, resume); }, refuses(Code::unavailable));
 }
 
+TEST_F(Export, APeerThatIsCutOffDoesNotSayThatAJobHasNoPins) {
+  peer.publish("calm", "....");
+  EXPECT_TRUE(peer.json(job_path("calm", "pins"))["pins"].empty());
+  const std::vector<peer::PeerState> cut_off{{"127.0.0.1:2"}, {"127.0.0.1:4"}, {peer.backend.status().self, true}};
+  peer.backend.change([&](peer::Status& status) { status.peers = cut_off; });
+  EXPECT_THAT([&] { peer.get(job_path("calm", "pins")); }, refuses(Code::unavailable));
+}
+
 TEST_F(Export, OfASecondLaunchSkipsWhatHasAgedOutButNotWhatIsOutOfReach) {
   const auto get_refused = [&] { return peer.get(job_path("j", "refused")); };
   peer.backend.second_launch_from = kStart + 30;

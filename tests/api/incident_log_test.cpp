@@ -28,6 +28,31 @@ TEST(IncidentLog, AnIncidentBridgesShortGapsOnly) {
   EXPECT_THAT(spans(history_of(".33....3.....3")), ElementsAre(Windows{14, 14}, Windows{2, 8}));
 }
 
+TEST(IncidentLog, ARangeIsToldByItsBreachOrByAnObjectiveThatWasNotMeasured) {
+  for (const bool is_breached : {true, false}) {
+    IncidentLog history;
+    for (WindowId window = 1; window <= 5; ++window) {
+      Summary report = summarize(make_report("j", window, '.'));
+      report.against.objectives = {{"latency", 1, window != 2 || is_breached, window == 2 && is_breached}};
+      history.add(report);
+    }
+    EXPECT_EQ(history.timeline_json({1, 5}, 1)["buckets"][0]["window"], 2) << is_breached;
+  }
+}
+
+TEST(IncidentLog, TheTimeBetweenACrashAndARelaunchIsDowntime) {
+  for (const Fate fate : {Fate::down, Fate::none}) {
+    IncidentLog history;
+    Summary last = summarize(make_report("j", 1, '.')), relaunched = summarize(make_report("j", 100, '.'));
+    last.fate = fate;
+    ++relaunched.generation;
+    history.add(last);
+    history.add(relaunched);
+    EXPECT_EQ(history.first_downtime({70, 100}), fate == Fate::down ? std::optional(Windows{2, 99}) : std::nullopt);
+    EXPECT_EQ(history.first_downtime({100, 100}), std::nullopt);
+  }
+}
+
 TEST(IncidentLog, CulpritsThatAlternateAreTwoIncidents) {
   EXPECT_THAT(spans(history_of("343434")), ElementsAre(Windows{2, 6}, Windows{1, 5}));
 }

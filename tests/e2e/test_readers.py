@@ -1,12 +1,14 @@
 """Commands that read say what they leave out, and outlast what the manual says they do."""
 
+import gzip
 import json
 import re
 import subprocess
 import time
 from pathlib import Path
 
-from local_cluster import BINARY, ROOT, Cluster, make_credentials, wait_for
+import pytest
+from local_cluster import BINARY, ROOT, Cluster, Json, make_credentials, wait_for
 from scripted_peer import JOB, NOW, ScriptedPeer, report
 
 TINY_JOB = ("--job=j", "--virtual", "--seed=1", "--workers=2", "--rate=500")
@@ -146,6 +148,41 @@ def test_a_range_with_minutes_that_the_cluster_missed_gets_no_all_clear() -> Non
             arguments = [str(BINARY), command, "--cluster", peer.url, "--from", str(NOW - 900)]
             done = subprocess.run(arguments, capture_output=True, text=True)
             assert done.returncode == code and "some windows have no report" in done.stdout + done.stderr, done
+
+
+@pytest.mark.parametrize(
+    "timeline, job, said",
+    [
+        ({"down": "it was down after a failure"}, {}, "it was down after a failure"),
+        ({}, {"running": False, "last": NOW - 30, "refused": "Its token is refused."}, "Its token is refused."),
+    ],
+    ids=["down", "refused"],
+)
+def test_a_range_in_which_the_job_was_down_or_unwatched_gets_no_all_clear(timeline: Json, job: Json, said: str) -> None:
+    with ScriptedPeer() as peer:
+        peer.latest = report({"kind": "none", "text": "No culprit."})
+        peer.status = {"buckets": [{"from": NOW - 40, "to": NOW - 30, "window": NOW - 30, "reports": 11}]} | timeline
+        peer.job |= job
+        done = subprocess.run([BINARY, "why", "--cluster", peer.url, "--last=60s"], capture_output=True, text=True)
+        assert done.returncode == 3 and said in done.stdout, done
+
+
+def test_reports_fails_for_a_job_whose_cell_is_lost() -> None:
+    with ScriptedPeer() as peer:
+        peer.job |= {"unavailable": True, "cell": 2, "running": False, "first": None, "last": None}
+        done = subprocess.run([BINARY, "reports", "--cluster", peer.url, "--job", JOB], capture_output=True, text=True)
+        assert done.returncode == 2 and "cell 2" in done.stderr, done
+
+
+def test_workers_gives_the_second_that_was_asked_for_from_a_whole_pin() -> None:
+    pin = gzip.decompress((ROOT / "tests/data/traces/synth-hot-key/trace.bundle.gz").read_bytes())
+    lines = subprocess.check_output([BINARY, "analyze", "-", "--json"], input=pin).splitlines()
+    wanted = json.loads(lines[3])
+    with ScriptedPeer() as peer:
+        peer.latest["focus"] = {"of": len(wanted["workers"])}
+        peer.bundles = [pin]
+        rows = subprocess.check_output([BINARY, "workers", "--cluster", peer.url, f"--at={wanted['window']}", "--json"])
+    assert list(map(json.loads, rows.splitlines())) == wanted["workers"]
 
 
 def test_reports_tells_of_minutes_that_the_cluster_missed() -> None:
