@@ -38,6 +38,21 @@ Objectives silence the page while they are met, and they were met in five kinds 
 | Queues were kept by worker number. | The same job with other numbers gave other bytes. | By index, and renumbered. |
 | Outputs less than 2 s apart made a rhythm. | Two matches of a detector fell so by chance. | They must also be frequent, or punctual. |
 
+## Against the jobs' own figures
+
+A Flink job of three stages, with an asynchronous look-up and a batching store, took 600 records a second on three one-core machines. Its store timed each record from its arrival. The table has the seconds in which that figure was over a second, and those in which the measure was within a factor of 1.5. No second was without a measure.
+
+| fault | first version, on Flink 2.2 | now, on Flink 1.20 |
+|---|---|---|
+| replies take 3 s | 17 of 17 | 17 of 17 |
+| a slow store | 34 of 39 | 35 of 39 |
+| one slow shard of it | 26 of 38 | 37 of 39 |
+| slow replies and a slow store | 19 of 28 | 27 of 28 |
+| a costly hot key | 24 of 28 | 26 of 28 |
+| the first seconds, and those of recoveries | 0 of 11 | 2 of 11 |
+
+The misses in a fault are mostly the place of a record within one buffer, which no event shows. In a recovery, `reply_ns` is a mean where the job's figure is the slowest.
+
 ## Spark's trigger
 
 A job's own figure includes the wait for its trigger. Counting that would make every stream with a long trigger breach a limit that it meets today, so the wait is left out while the query has time to rest, as other timers are. A healthy stream with a trigger of 2 s measured 0.35 s where its own figure was 2.5 s.

@@ -274,6 +274,17 @@ TEST(UnfinishedWork, AStreamsLagCountsBesideItsBatches) {
   EXPECT_EQ(course(dry, 2).substr(30), std::string(10, 'x'));
 }
 
+TEST(UnfinishedWork, ARestAfterWorkThatKeepsFailingMeetsNothingAndIsNoAllClear) {
+  Script script = graphs_of({10, 10, 10}, ms(900));
+  for (auto& [time, vitals] : script[0].vitals) {
+    if (time > ms(6000)) vitals.held_ns = time - ms(6000);
+  }
+  const std::vector<Json> all = reports(jobs::as_elastic(held_to("latency=5s,progress=5s", script, 30)));
+  for (const std::size_t objective : {0, 1}) EXPECT_EQ(course(all, objective).substr(13), std::string(17, 'x'));
+  for (const Json& report : std::span(all).subspan(13))
+    EXPECT_THAT(report["verdict"]["text"].get<std::string>(), testing::HasSubstr("is not done"));
+}
+
 // All of a second's work falls in its first or its last 300 ms. From second 10 the cluster sheds the first 600 ms.
 std::vector<Json> shed_until(int until, bool works_first, const std::string& objectives) {
   const auto gap = [=](WorkerId, Nanos now) {

@@ -154,6 +154,30 @@ def test_no_report_is_complete_beside_a_worker_that_is_not_recorded(shared_clust
         shared_cluster.wait_for_report("mixed", lambda report: report["window"] > last and report["complete"])
 
 
+def test_tasks_that_have_no_worker_wait_for_one(shared_cluster: Cluster, tmp_path: Path) -> None:
+    with dask_with(shared_cluster.environment | {"HOLDUP_JOB": "unstaffed"}, tmp_path) as dask:
+        dask.start_scheduler()
+        dask.ask("distributed.fire_and_forget(client.submit(abs, -1)); client.scheduler_info()")
+        wait = wait_for_event(shared_cluster, "unstaffed", lambda event: event.get("for") == "a free worker")
+        dask.add_worker("worker")
+        wait_for_event(shared_cluster, "unstaffed", lambda event: event.get("backlog") == 0, wait["t"] / 1e9)
+
+
+def test_graphs_that_keep_failing_are_no_rest(shared_cluster: Cluster, tmp_path: Path) -> None:
+    settings = {"HOLDUP_JOB": "failing", "HOLDUP_OBJECTIVES": "progress=3s"}
+    with dask_with(shared_cluster.environment | settings, tmp_path) as dask:
+        dask.start_scheduler()
+        dask.add_worker("worker")
+        dask.wait_for_workers(1)
+        dask.ask("for text in '1', 'x', 'y': distributed.wait(client.submit(int, text))")
+        owing = shared_cluster.wait_for_report("failing", lambda report: report["measures"].get("progress", 0) > 8)
+        assert owing["objectives"][0]["met"] is False and owing["verdict"]["kind"] != "none"
+        dask.ask("client.submit(int, '2').result()")
+        shared_cluster.wait_for_report(
+            "failing", lambda one: one["window"] > owing["window"] and one["objectives"][0].get("note") == "idle"
+        )
+
+
 def test_a_server_whose_adapter_has_failed_is_listed_while_it_runs(shared_cluster: Cluster, tmp_path: Path) -> None:
     """The workers that it abandons are listed only for a minute."""
     with dask_with(shared_cluster.environment | {"HOLDUP_JOB": "failed"}, tmp_path) as dask:

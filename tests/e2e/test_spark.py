@@ -125,6 +125,25 @@ def test_a_stage_of_pyspark_keeps_its_name_and_the_job_its_objectives(shared_clu
     assert {op for op in ops if op.startswith("stage ")} == {"stage count at <unknown>:0"}
 
 
+def test_a_query_that_a_later_one_has_overtaken_tells_its_age(shared_cluster: Cluster, tmp_path: Path) -> None:
+    with Spark(tmp_path, shared_cluster.environment, OLDER) as spark:
+        spark.submit("overtaken", "local[2]", [ROOT / "tests/data/spark/overtaken.py"])
+        next_report(shared_cluster, "overtaken", lambda _: True)
+        wait_for_event(shared_cluster, "overtaken", lambda event: event.get("held_ns", 0) >= 5e9)
+
+
+def test_queries_that_keep_failing_are_no_rest(shared_cluster: Cluster, tmp_path: Path) -> None:
+    program, settings = ROOT / "tests/data/spark/failing_queries.py", {"spark.holdup.objectives": "progress=3s"}
+    with Spark(tmp_path, shared_cluster.environment, OLDER) as spark:
+        spark.submit("failing", "local[1]", [program, tmp_path / "mended"], settings)
+        next_report(shared_cluster, "failing", lambda _: True)
+        wait_for_event(shared_cluster, "failing", lambda event: event.get("held_ns", 0) >= 8e9)
+        owing = next_report(shared_cluster, "failing", lambda report: report["objectives"][0]["met"] is False)
+        assert owing["verdict"]["kind"] != "none"
+        (tmp_path / "mended").touch()
+        next_report(shared_cluster, "failing", lambda report: report["objectives"][0].get("note") == "idle")
+
+
 @pytest.mark.parametrize("version", [OLDER, NEWEST])
 def test_a_stream_that_leaves_files_unread_tells_its_lag(shared_cluster: Cluster, tmp_path: Path, version: str) -> None:
     job = f"capped-{version}"

@@ -216,12 +216,13 @@ void allow_for_demand(const Case& now, Verdict& verdict) {
   const bool rests_long = rests && now.seen.waiting_for(*dispatcher) >= longest_pause(now);
   const bool has_paused = std::ranges::none_of(verdict.findings, &Finding::certain) &&
                           now.seen.waiting_for(*dispatcher) >= std::max(kRateSteps * kWindowLength, now.overdue());
+  const Verdict::Health rested = doubt_of_rest(now) ? Verdict::Health::unknown : Verdict::Health::fine;
   if (rests && !rests_long && (has_paused || may_be_lack_of_work(verdict))) {
-    verdict = {.health = Verdict::Health::fine, .next = now.before};
+    verdict = {.health = rested, .next = now.before};
     verdict.next.members = now.members;
     verdict.next.arrears = now.arrears;
   } else if (rests_long) {
-    verdict = {.health = Verdict::Health::fine, .next = begin_again(now)};
+    verdict = {.health = rested, .next = begin_again(now)};
   } else if (has_other_work(now, verdict.next) || has_left_its_pace(now, verdict)) {
     Past next = begin_again(now);
     keep_recent_stages(now, verdict.next, next);

@@ -1,5 +1,6 @@
 #include "analysis/judge/doubts.hpp"
 
+#include "analysis/judge/demand.hpp"
 #include "analysis/judge/speeds.hpp"
 #include "analysis/judge/tcp_trouble.hpp"
 
@@ -53,6 +54,14 @@ std::vector<WorkerId> find_lost_pipelines(const Case& now) {
   return lost;
 }
 
+std::optional<Doubt> doubt_of_rest(const Case& now) {
+  if (!is_at_rest(now)) return std::nullopt;
+  const auto held = [&](WorkerId id) { return now.seen.workers[id].vitals.held_ns.value_or(0); };
+  const WorkerId id = std::ranges::max(now.seen.ids(), {}, held);
+  if (held(id) < kTrustAfter * kWindowLength) return std::nullopt;
+  return Doubt{Doubt::Kind::owes, held(id), static_cast<int>(id)};
+}
+
 std::optional<Doubt> find_doubt(const Case& now, const Verdict& verdict) {
   using enum Doubt::Kind;
   if (const std::vector<WorkerId> lost = find_lost_pipelines(now); !lost.empty())
@@ -60,6 +69,7 @@ std::optional<Doubt> find_doubt(const Case& now, const Verdict& verdict) {
   if (std::optional<Doubt> results = doubt_of_results(now)) return results;
   if (now.totals.unanswered >= kRateSteps * kWindowLength)
     return Doubt{unanswered, now.totals.unanswered, static_cast<int>(now.totals.longest_asker)};
+  if (std::optional<Doubt> debt = doubt_of_rest(now)) return debt;
   for (const Track& track : verdict.next.tracks) {
     const Finding& suspect = track.finding();
     // Threads wait for a core now and then on any machine, but a quota is never chance.

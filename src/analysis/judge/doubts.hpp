@@ -13,6 +13,7 @@ struct Doubt {
     lost_pipeline,  // the worker is silent, and so are all that could show whether it runs
     lost_results,   // the worker is silent, and no other puts out results for its pipeline
     unanswered,     // no request of the worker's has ever been answered, and the first has waited for `value`
+    owes,           // the worker deals out tasks and has none out, but its work has been unfinished for `value`
     held,           // the worker's process is kept from running for the part `value` of its time
     loses_packets,  // TCP sends the part `value` of its packets again between two hosts of a job that is flat out
     drifted,        // a job that is flat out has come to do only the part `value` of what it did
@@ -28,6 +29,9 @@ struct Doubt {
 
 // The silent workers of a declared job's independent pipelines in which no worker is left, while others go on.
 std::vector<WorkerId> find_lost_pipelines(const Case& now);
+
+// An on-demand job that rests has not done all that it was given, if its dispatcher says that it holds work.
+std::optional<Doubt> doubt_of_rest(const Case& now);
 
 // For a verdict with no finding, or only with the limit that the job has always had.
 std::optional<Doubt> find_doubt(const Case& now, const Verdict& verdict);

@@ -169,7 +169,8 @@ bool is_idle(const Case& now) {
     const WorkerFacts& worker = now.seen.workers[id];
     const WorkerSummary& last = worker.last();
     const bool waits_for_nobody = last.activity == segment::Activity::wait && !last.expected.is_told();
-    return member.is_whole() && worker.vitals.backlog.value_or(0) == 0 && worker.vitals.failures.value_or(0) == 0 &&
+    return member.is_whole() && worker.vitals.backlog.value_or(0) == 0 && worker.vitals.held_ns.value_or(0) == 0 &&
+           worker.vitals.failures.value_or(0) == 0 &&
            worker.total(&WorkerSummary::outputs) + worker.total(&WorkerSummary::sent) == 0 &&
            (!member.is_alive() || (waits_for_nobody && member.busy < kLeastActive));
   });

@@ -22,7 +22,7 @@ void follow_tasks(const Case& now, StallPast& past) {
     past.since_task = -1;
     return;
   }
-  // A stream's results are due with each batch, however many tasks that has.
+  // A stream's results are due with each batch, however many tasks that has. So are those of work that keeps failing.
   const bool is_stream = now.job().seen.workers[input.fullest].vitals.held_ns.has_value();
   const bool fell = input.least < std::exchange(past.tasks, input.backlog);
   past.since_task = is_stream ? -1 : fell ? 0 : past.since_task < 0 ? -1 : std::min(past.since_task, kMostLessons) + 1;

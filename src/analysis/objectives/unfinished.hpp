@@ -18,7 +18,7 @@ struct Unfinished {
   bool input_waits = false;  // in a backlog that is told
   bool hides_input = false;  // a source has no time to spare, and nothing shows how long its input has waited
   bool delivers = false;     // a worker that passes nothing on has finished records
-  Nanos lag = -1;            // of the streams that a driver runs, if it runs any
+  Nanos lag = -1;            // of what a driver says that it holds: its streams' input, or work that keeps failing
 };
 
 // It reads all of the job's workers, and not only a focus. Brings `past.unfinished` up to this window.

@@ -128,6 +128,11 @@ Words describe_doubt(const Case& now, const Doubt& doubt) {
                           "events cannot tell whether their outside system hangs or always takes so long.",
                           located(now, doubt.worker), duration(doubt.value)),
               "Check the system that it calls. A restart will not help."};
+    case Doubt::Kind::owes:
+      return {fmt::format("{} has no task out, but work that it was given {} ago is not done. Its last runs have "
+                          "failed, or its stream has left input unread.",
+                          capitalised_worker(now, doubt.worker), duration(doubt.value)),
+              "Look for failures in the job's log, and at the limit on a batch's size. A restart will not help."};
     case Doubt::Kind::held:
       return {fmt::format("{} is kept from running for {} of the time, which is more than elsewhere. It is too soon to "
                           "say whether that slows the job.",

@@ -36,7 +36,7 @@ class EventLoop:
         self.op = functools.lru_cache(maxsize=4096)(job.op)
         self.worker = job.worker(number, name, self.process)
         self._activities: list[Operator] = []
-        self._awaited = NO_OP
+        self._pause = self._awaited = NO_OP
         self._resumptions = itertools.count()
         self.worker.set_thread(threading.get_native_id())
         self.worker.wait()
@@ -63,13 +63,13 @@ class EventLoop:
         if self._activities:
             self.worker.run(self._activities[-1])
         elif self._awaited:
-            self.worker.wait_for(self.op("paused"), self._awaited)
+            self.worker.wait_for(self._pause, self._awaited)
         else:
             self.worker.wait()
 
-    def pause_for(self, system: str | None) -> None:
+    def pause_for(self, system: str | None, activity: str = "paused") -> None:
         """What it waits for from its next wait on."""
-        self._awaited = self.op(system) if system else NO_OP
+        self._pause, self._awaited = (self.op(activity), self.op(system)) if system else (NO_OP, NO_OP)
 
     def begin_gap(self, name: str) -> None:
         """Every report is partial from now, as a worker of this name loses events and records no others."""

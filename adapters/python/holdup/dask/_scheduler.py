@@ -4,9 +4,11 @@ from __future__ import annotations
 
 import os
 import sys
+import time
 from dataclasses import dataclass
 from typing import Any
 
+from holdup import Sign
 from holdup.dask._calls import Calls
 from holdup.dask._event_loop import NUMBERS_PER_WORKER, SCHEDULER, EventLoop, open_job
 from holdup.dask._hooks import ANNOUNCEMENT, BATCH, PEERS, PROTOCOL, WELCOME, Message, guard
@@ -24,6 +26,15 @@ class _Member:
     is_leaving: bool = False  # on purpose
 
 
+@dataclass
+class _Failures:
+    """The results that have failed since the last that was ready."""
+
+    since_ns: int
+    first_graph: int
+    recur: bool = False  # one graph that fails may be a step that the program can do without
+
+
 def _is_recorded(worker: Any) -> bool:
     return bool(worker.extra.get(ANNOUNCEMENT) == PROTOCOL)
 
@@ -35,7 +46,9 @@ class SchedulerRecorder:
         self._name, self._program = given or "dask", None if given else f"{os.getcwd()} {sys.argv[0]}"
         self._members: dict[str, _Member] = {}  # by address
         self._numbers: dict[str, int] = {}  # of the members
-        self._joined = 0
+        self._joined = self._graphs = 0
+        self._failures: _Failures | None = None
+        self._lacks_workers = False
         self._labels = Labels(scheduler.tasks)
         self._unrecorded: set[str] = set()  # the addresses of the others
         self._run = os.environ.get("HOLDUP_RUN") or scheduler.id  # the library would put the variable first
@@ -67,10 +80,22 @@ class SchedulerRecorder:
 
     def _tell_backlog(self) -> None:
         groups = self._scheduler.task_groups.values()
-        self._loop.worker.backlog(sum(group.states[state] for group in groups for state in _UNFINISHED))
+        unfinished = sum(group.states[state] for group in groups for state in _UNFINISHED)
+        self._loop.worker.backlog(unfinished)
+        if self._failures and self._failures.recur:
+            self._loop.job.vital(SCHEDULER, Sign.HELD_NS, time.monotonic_ns() - self._failures.since_ns)
+        self._tell_of_lacking_workers(unfinished > 0 and not any(group.states["processing"] for group in groups))
         if self._unrecorded:  # its waits for them must not read as a stall
             self._loop.worker.lost(len(self._unrecorded))
         self._tell_of_unrecorded_tasks()
+
+    def _tell_of_lacking_workers(self, has_none_out: bool) -> None:
+        """It has none, or none that its tasks may run on."""
+        lacks = has_none_out and bool(self._scheduler.unrunnable or not self._scheduler.workers)
+        if lacks != self._lacks_workers:
+            self._lacks_workers = lacks
+            self._loop.pause_for("a free worker" if lacks else None, "schedule")
+            self._loop.end(self._loop.begin())
 
     def _tell_of_unrecorded_tasks(self) -> None:
         """If only such tasks run, as coroutines and those that have seceded, the cluster would seem to be starved."""
@@ -130,6 +155,7 @@ class SchedulerRecorder:
 
     @guard.hook
     def _add_graph(self, _scheduler: object, *, keys: set[Any], priority: dict[Any, Any], **_: object) -> None:
+        self._graphs += 1
         self._labels.add_graph(keys, priority)
         self._loop.worker.add_records(len(priority))
 
@@ -140,6 +166,10 @@ class SchedulerRecorder:
             self._loop.worker.add_records(tasks)
 
     def _put_out_results(self, client_msgs: dict[str, list[Message]], worker_msgs: object) -> None:
-        for messages in client_msgs.values():
-            if any(message["op"] == "key-in-memory" for message in messages):
-                return self._loop.worker.output()
+        news = {message["op"] for messages in client_msgs.values() for message in messages}
+        if "key-in-memory" in news:
+            self._failures = None
+            self._loop.worker.output()
+        elif "task-erred" in news:
+            self._failures = self._failures or _Failures(time.monotonic_ns(), self._graphs)
+            self._failures.recur |= self._graphs > self._failures.first_graph

@@ -42,7 +42,7 @@ final class DriverSampler implements Guard.Sampler {
     if (endsSlice) {
       queue.checkForGap();
       job.vital(Numbers.DRIVER, Sign.BACKLOG, timeline.backlog());
-      timeline.lags.values().stream().mapToLong(lag -> lag.ms(System.currentTimeMillis())).max()
+      timeline.arrears.ms(System.currentTimeMillis())
           .ifPresent(ms -> job.vital(Numbers.DRIVER, Sign.HELD_NS, ms * 1_000_000));
     } else if (!timeline.isWorking()) {
       return;

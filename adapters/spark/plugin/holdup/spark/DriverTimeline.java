@@ -10,7 +10,6 @@ import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.apache.spark.scheduler.TaskInfo;
 
 /**
@@ -30,7 +29,7 @@ final class DriverTimeline {
   private static final long CAUSED_WITHIN_MS = 50;
   private static final long LAUNCHED_WITHIN_MS = 200;
 
-  final Map<String, Lag> lags = new ConcurrentHashMap<>();  // of the streaming queries that are alive
+  final Arrears arrears = new Arrears();
   private final Worker worker;
   private final int scheduling;
   private final int program;

@@ -53,6 +53,7 @@ final class Listener extends SparkListener {
     gone.removeAll(underway.executors);
     gone.forEach(id -> removeExecutor(id, "unknown"));
     queries.clear();
+    noteQueries();
     jobsOutsideSql.clear();
     actionOfStage.clear();
     if (streams != null) {
@@ -141,7 +142,7 @@ final class Listener extends SparkListener {
   }
 
   private void onSqlEvent(SparkListenerEvent event) throws IOException, ReflectiveOperationException {
-    streams = streams == null ? new Streams(timeline.lags) : streams;
+    streams = streams == null ? new Streams(timeline.arrears.lags) : streams;
     streams.follow(event);
     if (event instanceof SparkListenerSQLExecutionStart) {
       final SparkListenerSQLExecutionStart start = (SparkListenerSQLExecutionStart) event;
@@ -154,6 +155,7 @@ final class Listener extends SparkListener {
       if (query != null && query.outermost) {
         finish(query.action, end.time(), end.executionFailure().isEmpty());
       }
+      noteQueries();
       timeline.queries(end.time(), queries.size());
     }
   }
@@ -172,6 +174,14 @@ final class Listener extends SparkListener {
     actionOfStage.values().removeIf(other -> other == action);
     if (action != null && action.ranTasks && succeeded) {
       timeline.output(action, endMs);
+      timeline.arrears.succeeded(action);
+    } else if (action != null && !succeeded) {
+      timeline.arrears.failed(action);
     }
+    noteQueries();
+  }
+
+  private void noteQueries() {
+    timeline.arrears.underWay(queries.values().stream().mapToLong(query -> query.action.beganMs));
   }
 }
