@@ -9,7 +9,9 @@
 | 2002 | `workers --at` gave the rows of a saved incident's last second, for any of its seconds. A straggler with 89% of the path had 0%. | Once the raw events are gone, the download is the whole pin, and the command kept the last report that it replayed. | It keeps the one that was asked for. | `test_workers_gives_the_second_*` |
 | 2003 | `reports` printed nothing and exited with 0 for a job whose cell was lost. A cut-off peer said that a job has no pins. | Neither told "out of reach" from "nothing there". | The first exits with 2, and the second answers 503. | `test_reports_fails_for_a_job_whose_cell_is_lost`, `Export.APeerThatIsCutOffDoesNotSay*` |
 
-The four Python tests were seen to fail without the fixes. The C++ tests were written with them, and were not run without.
+The first fix of 2001 passed its test and failed the tester's script. Peers told of a refusal only beside a report that lacked events, so a job that had ended cleanly and was refused at its next launch read as ended. They now also tell of it while the job is not running (`Refusals.AreToldOfAJobThatHadEnded*`).
+
+That test and the four Python tests were seen to fail without the fixes. The other C++ tests were written with them, and were not run without. The tester's scripts for 2000, 2002 and the refused job now pass.
 
 **Left.** A cut-off peer that has some of a job's pins still lists only those. `incidents` does not list a breach that has no finding.
 

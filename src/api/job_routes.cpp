@@ -51,7 +51,7 @@ void add_answer(Json& job, const IncidentLog& history) {
 // Anyone may call under a job's name, so this is told only of a job that lacks events.
 void add_refusal(Json& job, const std::string& name, const peer::Status& status) {
   const auto named = status.refused_jobs.find(name), unnamed = status.refused_jobs.find("");
-  if (named != status.refused_jobs.end() && (!job.value("complete", true) || job.at("overdue"))) {
+  if (named != status.refused_jobs.end() && (!job.value("complete", true) || job.at("overdue") || !job.at("running"))) {
     job["refused"] = "The cluster refuses a process of this job " + named->second + ".";
   } else if (unnamed != status.refused_jobs.end() && job.value("vanished", false)) {
     job["refused"] = "The cluster refuses a caller, which may be this job, " + unnamed->second + ".";

@@ -58,5 +58,16 @@ TEST_F(Gap, TheIncidentsFollowWhatIsFilledIn) {
   EXPECT_TRUE(eventually([&] { return incidents() == 1; }));
 }
 
+TEST(Refusals, AreToldOfAJobThatHadEndedAndIsLaunchedAgain) {
+  TestPeer peer;
+  peer.publish("j", "...");
+  peer.backend.change([](peer::Status& status) {
+    status.jobs.clear();
+    status.refused_jobs["j"] = "at 10.0.0.7, because its token is wrong";
+  });
+  EXPECT_TRUE(eventually([&] { return peer.json("/api/v1/jobs")["jobs"][0].value("complete", false); }));
+  EXPECT_TRUE(peer.json("/api/v1/jobs")["jobs"][0].contains("refused"));
+}
+
 }  // namespace
 }  // namespace holdup::api
