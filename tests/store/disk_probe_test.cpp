@@ -55,6 +55,16 @@ TEST(DiskProbe, FailsWhileSyncsOrReadsDo) {
   }
 }
 
+TEST(DiskProbe, FailsForGoodOnceTheDiskHasBeenSwapped) {
+  int probes = 0;
+  ProbedDisk disk([&](sim::Disk& real) {
+    if (++probes == 2) real.restore({});
+  });
+  const DiskProbe probe(disk, 1h);
+  ASSERT_TRUE(comes_true([&] { return disk.begun > 3; }));
+  EXPECT_FALSE(probe.passes());
+}
+
 TEST(DiskProbe, FailsWhileTheDiskHangs) {
   std::latch thawed(1);
   ProbedDisk disk([&](sim::Disk&) { thawed.wait(); });
