@@ -131,7 +131,11 @@ std::vector<Order> plan_ranked(const std::vector<Candidate>& ranked, int attempt
 
 std::vector<Order> plan_recovery(std::vector<Candidate> members, int attempt) {
   // To restore a backup is to accept the loss of whatever its member wrote afterwards.
-  for (Candidate& member : members) member.given_up |= member.log.restored;
+  for (Candidate& member : members) {
+    if (member.log.restored && member.log.unreadable && !member.given_up)
+      throw Error(fmt::format("the restored log of {} cannot be read, and may be the latest", member.peer));
+    member.given_up |= member.log.restored;
+  }
   std::vector orders(members.size(), Order::found);
   const auto is_blank = [](const Candidate& member) {
     return member.log.term <= kFoundingTerm && !member.log.unreadable && !member.given_up;

@@ -87,6 +87,14 @@ TEST(Recovery, FoundsNothingOverALogThatCannotBeRead) {
   EXPECT_THROW(plan(kEmpty, {.unreadable = true}, kEmpty), Error);
 }
 
+TEST(Recovery, ErasesNoBackupThatCannotBeReadYet) {
+  std::vector<Candidate> members{{"a:1", log_to(2, 9)}, {"b:1", {.unreadable = true}}, {"c:1", log_to(2, 8)}};
+  for (Candidate& member : members) member.log.restored = true;
+  EXPECT_THAT([&] { plan_recovery(members, 0); }, ThrowsMessage<Error>(HasSubstr("b:1 cannot be read")));
+  members[1].given_up = true;
+  EXPECT_THAT(plan_recovery(members, 0), ElementsAre(go_on_alone, stay, stay));
+}
+
 TEST(Recovery, WaitsWhenADamagedLogProvesTheOthersBehind) {
   EXPECT_THAT(plan({false, 7, 2, 31, 30}, log_to(2, 30), log_to(2, 9)), ElementsAre(stay, resume, resume));
   EXPECT_THAT(
