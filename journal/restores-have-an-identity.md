@@ -37,3 +37,9 @@ A lone member is a quorum, so it serves nobody until a majority of the roster vo
 ## Old disks without the command
 
 A running job or peer repeats the last revision that it saw. The first snapshot of a boot is linearizable, so a word that was heard before it was asked for, and is later than it, proves that writes were lost. Checking words at any time was rejected: it needs a read of etcd for each, the ledger soon passes the old revision anyway, and any job could then stop all reports at will.
+
+## Random restores
+
+`campaign_restore.py` images running peers in turn, with restarts, wiped disks, replacements and short jobs between the images, and restores them under running jobs. Three runs with three, four and five peers made 47 restores on three shared cores, and compared 228,000 served reports with the copies'. Each was Healthy after 3 to 15 s, which includes the script's own wait of 10 s before it gives up a peer that had left. No report was lost, revised or falsely complete.
+
+All three runs ended by saying that two jobs did not go on, in the same second. That was the script: its jobs exit after 800 s.

@@ -10,6 +10,7 @@
 #include "base/limits.hpp"
 #include "cluster/acceptance.hpp"
 #include "cluster/inability.hpp"
+#include "cluster/table_copy.hpp"
 
 namespace holdup::assembler {
 namespace {
@@ -204,6 +205,7 @@ ledger::Transaction Sealer::decide(const Fenced& fenced, const Attendance& atten
                                                before == known.manifests.end() ? nullptr : before->second.get(),
                                                cluster::shed_of(ledger, record.stream).slices);
     manifest.previous = known.record->sealed;
+    manifest.table = cluster::copy_table(known, window, attendance.table);
     manifest.spec.given_up = fenced.given_up;
     manifest.spec.ordered_objectives = known.ordered_objectives;
     cluster::take_acceptance(known, manifest.spec, transaction);

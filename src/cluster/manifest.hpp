@@ -3,6 +3,7 @@
 
 #include <array>
 #include <map>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -50,7 +51,8 @@ struct Manifest {
   // Only beside a report that could not name the one before, as no peer gave that: its digest, as in its Receipt.
   std::uint64_t lost_previous = 0;
   std::vector<std::uint64_t> replaced_sources;  // that later windows list, and do not wait for
-  WindowId surviving_previous = 0;  // with `lost_previous`: the report that it went on from instead, if any was left
+  WindowId surviving_previous = 0;   // with `lost_previous`: the report that it went on from instead, if any was left
+  std::optional<std::string> table;  // see table_copy.hpp
 
   void set_segments(const std::array<Checksums, kSlicesPerWindow>& slices);
   SliceManifest slice(SliceId id) const;
@@ -61,7 +63,7 @@ struct Manifest {
   // The keys of `slice`, and those that are set aside, in order.
   std::vector<SegmentKey> stored(SliceId id) const;
   MSGPACK_DEFINE(spec, stream, previous, keys, members, digests, events, set_aside, expired_sources, set_aside_digests,
-                 lost_previous, replaced_sources, surviving_previous)
+                 lost_previous, replaced_sources, surviving_previous, table)
 };
 
 }  // namespace holdup::cluster

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/table_copy.hpp"
+
 namespace holdup::peer {
 namespace {
 
@@ -22,36 +24,76 @@ bool is_receipt_of(const cluster::Receipt& receipt, const store::Published& repo
   return receipt.has_body() ? receipt.report() == report.report() : receipt.digest == hash(pack(report));
 }
 
-// A job that the ledger has never heard of is entered as one that has closed.
-ledger::Transaction entering(const std::string& name, const cluster::Manifest& last) {
-  const WindowId window = last.spec.window;
-  const cluster::JobRecord record{
-      .stream = last.stream, .first = window, .next = window + 1, .last = window, .decided = window, .sealed = window};
-  const cluster::SourceTable table{.generation = last.spec.generation,
-                                   .runs = {{.launch = {.workers = last.spec.workers}}}};
-  ledger::Transaction transaction = cluster::Job().change(name, record, table);
-  transaction.writes.push_back({cluster::keys::stream(last.stream), ""});
-  return transaction;
+// The latest copy of the job's table in its reports after that window, if they have one.
+wire::Task<std::optional<std::string>> last_table_copy(wire::Loop& loop, store::ReportStore& store,
+                                                       store::Published last, WindowId after) {
+  const auto search = [&store, last, after = std::max(after, last.window - cluster::kTableCopyEvery)] {
+    std::optional<std::string> copy;
+    for (store::Published report = last;
+         !(copy = unpack<cluster::Manifest>(report.manifest).table) && report.previous > after;) {
+      std::vector<store::Published> earlier = store.read(report.job, report.previous, 1);
+      if (earlier.empty() || earlier.front().window != report.previous) return std::optional<std::string>("");
+      report = std::move(earlier.front());
+    }
+    return copy;
+  };
+  return wire::offload(loop, wire::Lane::disk, search);
 }
 
-// Has the job's next report follow that one. Nothing if the ledger has decided its window otherwise, and gone on.
-std::optional<ledger::Transaction> skipping(const std::string& name, const cluster::Job& job,
-                                            const cluster::Manifest& last) {
-  const WindowId window = last.spec.window;
-  cluster::JobRecord record = *job.record;
-  cluster::SourceTable table = *job.table;
-  if (record.decided > window) {
-    const auto sealed = job.manifests.find(window);
-    if (sealed == job.manifests.end() || sealed->second->digests != last.digests) return std::nullopt;
-    return job.change(name, record, table);
+// Who was in the job as of that report. `known` is the ledger's table, which is from before it.
+cluster::SourceTable table_after(const cluster::Manifest& last, cluster::SourceTable known,
+                                 const std::optional<std::string>& copy) {
+  std::optional<cluster::SourceTable> copied = copy ? cluster::read_table_copy(*copy) : std::nullopt;
+  if (!copied) {
+    known.generation = std::max(known.generation, last.spec.generation);
+    // A job that declared its workers lists them in any case.
+    if (copy && last.spec.is_elastic() && !last.keys.empty()) known.runs.front().lose_track(last.keys.front().worker);
+    return known;
   }
+  if (known.reopened && !copied->has_sources())
+    std::tie(copied->reopened, copied->empty_windows) = std::tie(known.reopened, known.empty_windows);
+  copied->ordered_out = std::move(known.ordered_out);
+  return *std::move(copied);
+}
+
+// Has the job's next report follow that one, with the roster and the objectives that it had then.
+ledger::Transaction skipping(const cluster::LedgerState& ledger, const cluster::Job& job, const cluster::Manifest& last,
+                             const std::optional<std::string>& table_copy) {
+  const std::string& name = last.spec.job;
+  const WindowId window = last.spec.window;
+  // A job that the ledger has never heard of is entered as one that has closed.
+  cluster::JobRecord record{.stream = last.stream, .first = window, .last = window};
+  cluster::SourceTable table{.runs = {{.launch = {.workers = last.spec.workers}}}};
+  if (job.record) std::tie(record, table) = std::tie(*job.record, *job.table);
+  table = table_after(last, std::move(table), table_copy);
   record.decided = record.sealed = window;
   record.next = std::max(record.next, window + 1);
-  table.generation = std::max(table.generation, last.spec.generation);
+  const bool opens = record.last != cluster::JobRecord::kOpen && table.has_sources();
+  if (opens) record.last = cluster::JobRecord::kOpen;
   ledger::Transaction transaction = job.change(name, record, table);
+  if (opens) transaction.writes.push_back({cluster::keys::kPlan, ""});  // so that its spans are not trimmed
+  if (!job.record) transaction.writes.push_back({cluster::keys::stream(last.stream), ""});
+  if (job.ordered_objectives != last.spec.ordered_objectives && job.objectives_revision < ledger.restored_revision) {
+    transaction.conditions.push_back({cluster::keys::objectives(name), job.objectives_revision});
+    transaction.writes.push_back({cluster::keys::objectives(name), pack(last.spec.ordered_objectives)});
+  }
   // The next window then looks no further back than itself, as the backups may lack the events before it.
   transaction.writes.push_back({cluster::keys::manifest(name, window), std::nullopt});
   return transaction;
+}
+
+// Nothing if the ledger has decided that report's window otherwise, and gone on.
+wire::Task<std::optional<ledger::Transaction>> going_on_from(cluster::Context& context, store::ReportStore& store,
+                                                             cluster::Job job, store::Published last) {
+  const auto manifest = unpack<cluster::Manifest>(last.manifest);
+  const WindowId decided = job.record ? job.record->decided : 0;
+  if (decided > last.window) {
+    const auto sealed = job.manifests.find(last.window);
+    if (sealed == job.manifests.end() || sealed->second->digests != manifest.digests) co_return std::nullopt;
+    co_return job.change(last.job, *job.record, *job.table);
+  }
+  const std::optional<std::string> copy = co_await last_table_copy(context.loop, store, last, decided);
+  co_return skipping(context.ledger(), job, manifest, copy);
 }
 
 wire::Task<Carried> try_to_carry(cluster::Context& context, store::ReportStore& store, std::string name,
@@ -70,9 +112,7 @@ wire::Task<Carried> try_to_carry(cluster::Context& context, store::ReportStore& 
     if (!is_receipt_of(*receipt, held)) co_return Carried::forked;
     transaction.writes.push_back({cluster::keys::report(name, window), std::nullopt});
   }
-  const auto manifest = unpack<cluster::Manifest>(last.manifest);
-  const std::optional<ledger::Transaction> change =
-      job.record ? skipping(name, job, manifest) : entering(name, manifest);
+  const std::optional<ledger::Transaction> change = co_await going_on_from(context, store, job, last);
   if (!change) co_return Carried::forked;
   std::ranges::copy(change->conditions, std::back_inserter(transaction.conditions));
   std::ranges::copy(change->writes, std::back_inserter(transaction.writes));

@@ -9,7 +9,7 @@ class Restore : public Fleet {
  protected:
   using Addresses = std::vector<wire::Address>;
 
-  explicit Restore(std::size_t most_jobs = kJobs) : Fleet(most_jobs) {}
+  explicit Restore(std::size_t most_jobs = Node::kFleetAbove) : Fleet(most_jobs) {}
 
   void copy(const Addresses& addresses) {
     for (const wire::Address& address : addresses) {
@@ -150,6 +150,54 @@ TEST_F(Restore, WaitsForACopyWhoseReportsCannotBeReadYet) {
   EXPECT_EQ(peers.at("a").status()->awaited_backups, Addresses{"e"});
   disk.unreadable_files.clear();
   expect_the_copied_reports();
+}
+
+// Between the copies an elastic job begins, another gains a process, and a third ends.
+TEST_F(Restore, GoesOnWithTheRosterOfTheLastReport) {
+  const auto launch = [&](const std::string& job, WorkerId worker) {
+    const client::Courier::Options options{job, "r", 0, {"a", "b", "c"}};
+    const std::string address = fmt::format("{}-{}", job, worker);
+    sources.try_emplace(address, stage, oracle.history(job), address, options, std::vector{worker}, 0);
+  };
+  launch("grown", 0);
+  stage.world.run_for(10 * kSecond);
+  copy_with_the_ledger({"a", "b", "c", "d"});
+  for (const WorkerId worker : {0, 1}) launch("new", worker);
+  launch("grown", 1);
+  sources.at("job0").finish();
+  stage.world.run_for(30 * kSecond);
+  copy({"e"});
+  put_copies_back();
+  for (const char* unheard : {"new-1", "grown-1", "job0"}) sources.erase(unheard);
+  start({"a", "b", "c", "d", "e"});
+  expect_the_copied_reports();
+  stage.world.run_for(30 * kSecond);
+
+  const auto later = [&](const std::string& job) {
+    return peers.at("a").boot()->reports.read(job, copied.at(job) + 1, SIZE_MAX);
+  };
+  EXPECT_TRUE(later("job0").empty());
+  for (const char* job : {"new", "grown"}) {
+    ASSERT_GT(later(job).size(), 30) << job;
+    for (const store::Published& report : later(job))
+      ASSERT_THAT(unpack<cluster::Manifest>(report.manifest).spec.silent, testing::Contains(1)) << job;
+    EXPECT_THAT(unpack<cluster::Manifest>(later(job).back().manifest).spec.silent, testing::ElementsAre(1)) << job;
+  }
+}
+
+TEST_F(Restore, GoesOnWithTheObjectivesOfTheLastReport) {
+  copy_with_the_ledger({"a", "b", "c", "d"});
+  const auto order = [&]() -> wire::Task<> {
+    co_await peers.at("a").boot()->node.update_objectives("job0", "latency=2s");
+  };
+  wire::Scope scope;
+  scope.spawn(order());
+  stage.world.run_for(5 * kSecond);
+  copy({"e"});
+  put_copies_back();
+  start({"a", "b", "c", "d", "e"});
+  expect_the_copied_reports();
+  EXPECT_EQ(stage.ledger.contents().at(cluster::keys::objectives("job0")).value, pack(std::string("latency=2s")));
 }
 
 TEST_F(Restore, IsNotBegunByAPowerCut) {
