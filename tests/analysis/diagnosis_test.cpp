@@ -238,6 +238,22 @@ TEST(Kinds, AJobThatEndsCleanlyAfterItsRestartsHasFinished) {
   }
 }
 
+TEST(Kinds, AJobThatRunsWellAfterAFewQuickRestartsIsSoonNotRestarting) {
+  Script script(2);
+  for (int life = 0; life < 5; ++life) {
+    const Nanos start = life * ms(2000), end = start + (life < 4 ? ms(1300) : ms(30'000));
+    for (WorkerId id = 0; id < 2; ++id) {
+      const std::size_t actor = life == 0 ? id : script.add_incarnation(id);
+      for (Nanos now = start; now < end; now += ms(50)) script.run(actor, now, "work", 1);
+      if (id == 0 && life < 4) script[actor].vitals[end - ms(10)] = {.failures = 1};
+      script.add(actor, end, Kind::end);
+    }
+  }
+  const std::vector<Json> all = reports(script, 30);
+  EXPECT_EQ(all[9]["verdict"]["kind"], "restarting");
+  for (std::size_t i = 18; i < all.size(); ++i) EXPECT_NE(all[i]["verdict"]["kind"], "restarting") << i;
+}
+
 // Each task is a launch of its own, which opens one of the job's workers.
 TEST(Kinds, LaunchesThatLeaveWorkersUnopenedAndEndCleanlyAreNotRestarting) {
   std::string last;

@@ -1,4 +1,6 @@
 // Each way in which a job ends, from its processes' statements as far as the alert and until that is over.
+#include <gtest/gtest-spi.h>
+
 #include "api/harm.hpp"
 #include "assembler/attendance_fixture.hpp"
 
@@ -157,6 +159,19 @@ TEST_P(Ending, SilenceWithNoWordPagesOnlyAJobWithObjectives) {
   }
 }
 
+// Expected to fail: a stop on purpose during the outage leaves the same trace.
+TEST_P(Ending, AHostThatIsLostDuringAnOutageOfTheClusterPages) {
+  promising = {process(LifeState::running), process(LifeState::running)};
+  tampers[kEnd + 1] = [](assembler::FencedWindow& fenced) { fenced.belated = true; };
+  const Alerts found = alerts();
+  if (GetParam().has_objectives) {
+    EXPECT_THAT(found, pages_in_full());
+  } else {
+    EXPECT_TRUE(found.warns);
+    EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found, pages_in_full()) << "bug 1303", "bug 1303");
+  }
+}
+
 TEST_P(Ending, AJobThatTheClusterRefusesOnlyWarns) {
   promising = {process(LifeState::running)};
   for (const wire::SourceId id : {wire::SourceId{1}, process(LifeState::running)})
@@ -273,6 +288,13 @@ TEST_P(ElasticEnding, AWorkerThatIsLostJustBeforeItsCoordinatorFinishesIsQuiet) 
   promising = {coordinator = process(LifeState::ended, seconds_later(2))};
   process(LifeState::failed);
   EXPECT_THAT(alerts(), IsQuiet());
+}
+
+TEST_P(ElasticEnding, ACoordinatorsCleanEndIsTheJobs) {
+  coordinator = process(LifeState::ended);
+  process(LifeState::ended);
+  EXPECT_THAT(alerts(), IsQuiet());
+  EXPECT_EQ(at(kEnd).spec.fate, Fate::over);
 }
 
 TEST_P(ElasticEnding, AJobThatCarriedOnWithoutAWorkerFinishesQuietly) {

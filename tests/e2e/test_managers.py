@@ -86,6 +86,20 @@ def test_a_flink_job_whose_deploy_fails_pages_until_one_succeeds(pager: Pager, t
         pager.await_quiet()
 
 
+def test_a_flink_job_that_keeps_failing_pages_until_it_runs_again(pager: Pager, tmp_path: Path) -> None:
+    """It is started again too quickly to lack a subtask for long."""
+    subprocess.run([ROOT / "adapters/flink/build"], check=True)
+    settings = {"restart-strategy.fixed-delay.delay": "500ms", "restart-strategy.fixed-delay.attempts": 10**5}
+    with Flink(tmp_path, pager.cluster.address, settings | {"parallelism.default": 1}) as flink:
+        flink.submit(JOB, "Shipments", flink.faults)
+        await_work(pager.cluster, JOB, 1)
+        flink.set_faults(failing_attempt=0, unopenable_subtask=0)
+        pager.cluster.wait_for_report(JOB, lambda report: report.get("fate") == "down", PATIENCE_S)
+        pager.await_page("")
+        flink.set_faults()
+        pager.await_quiet()
+
+
 @pytest.mark.parametrize("version", ["3.5.5", "4.1.2"])
 def test_a_spark_application_pages_until_its_failed_query_starts_again(
     pager: Pager, tmp_path: Path, version: str

@@ -97,6 +97,15 @@ bool has_failed_to_return(const Case& now, Past& next) {
   return next.awaits_return && std::ranges::all_of(now.members, is_over) && !std::ranges::all_of(now.members, is_owed);
 }
 
+// It has come out of one once it has run for much longer than it did between its restarts. That is never as long as a
+// page takes, so only further restarts bring one.
+bool is_in_a_loop(const Case& now, const Past& next) {
+  constexpr int kLeastProof = 5, kMostProof = 40;
+  return next.restarts >= kRestarts &&
+         (next.since_restart <= std::min(kLeastProof + 2 * next.longest_life, kMostProof) ||
+          std::ranges::none_of(now.members, &Member::is_alive));
+}
+
 // An elastic job does not start again, but replaces the workers that die. A large one loses a few all the time.
 bool keeps_losing_workers(const Case& now, Past& next) {
   if (!now.seen.spec.is_elastic()) return false;
@@ -150,6 +159,7 @@ void count_restarts(const Case& now, Verdict& verdict) {
   // One restart may take several windows, but a new failure makes it another.
   const bool fails = std::ranges::any_of(now.seen.workers, [](const WorkerFacts& w) { return w.vitals.failures > 0; });
   if (again && (next.since_restart > 0 || fails)) ++next.restarts;
+  if (again) next.longest_life = next.restarts > 1 ? std::max(next.longest_life, next.since_restart) : 0;
   next.since_restart = again ? 0 : std::min(next.since_restart, kRestartWindows) + 1;
   if (next.since_restart > kRestartWindows || (!again && has_finished(now, next))) next.restarts = 0;
   const bool has_come_back =
@@ -182,7 +192,7 @@ void count_restarts(const Case& now, Verdict& verdict) {
   if (now.seen.spec.fate == Fate::over) {
     forget_failure();
     std::tie(next.restarts, next.awaits_return, next.lost) = std::tuple(0, false, Culprit());
-  } else if (next.restarts >= kRestarts || is_down || stays_down) {
+  } else if (is_in_a_loop(now, next) || is_down || stays_down) {
     name_as_restarting({"restarts", next.restarts}, verdict);
   } else if (loses_workers && verdict.symptom.halted.empty() &&
              std::ranges::all_of(verdict.findings, may_come_of_deaths)) {

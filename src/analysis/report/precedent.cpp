@@ -90,6 +90,7 @@ Past after_restart(Past past, const WindowSpec& spec, const Relaunch& relaunch) 
   const bool backed_off = std::exchange(past.failed_for, 0) > 0 && since <= kLongestBackOffWindows;
   const bool in_a_row = (backed_off ? 0 : since) + past.since_restart <= kRestartWindows;
   const int restarts = meant ? 0 : in_a_row ? past.restarts + 1 : 1;
+  const int longest_life = restarts > 1 ? std::max(past.longest_life, past.since_restart) : 0;
   past.awaits_return &= since <= kLongestBackOffWindows;
   if (rescaled) past = after_rescale(std::move(past), grew);
   break_off(past);
@@ -101,6 +102,7 @@ Past after_restart(Past past, const WindowSpec& spec, const Relaunch& relaunch) 
   past.elastic = {};
   past.age = past.since_restart = 0;
   past.restarts = restarts;
+  past.longest_life = longest_life;
   return past;
 }
 
