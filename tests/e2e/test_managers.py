@@ -2,15 +2,17 @@
 
 import contextlib
 import subprocess
+import sys
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
-from endings import PATIENCE_S, SURELY_DOWN_S, await_work, state_of
-from local_cluster import ROOT, Cluster, wait_for
+from endings import PATIENCE_S, SURELY_DOWN_S, await_work, started, state_of
+from local_cluster import ROOT, Cluster, make_credentials, wait_for
 from local_flink import Flink
 from local_prometheus import ask, scraping
 from local_spark import Spark
+from test_python_harmless import FROM_CHECKOUT
 
 JOB = "orders"
 STREAM = """
@@ -28,6 +30,16 @@ while True:
     query = spark.readStream.format("rate").load().writeStream.queryName("settle").foreachBatch(write).start()
     while query.isActive or os.path.exists("poison"):
         time.sleep(0.2)
+"""
+PROGRAM = """
+import holdup, sys, time
+names = {"run": sys.argv[1], "program": sys.argv[1]}
+if sys.argv[2:]:
+    sys.exit(holdup.tell_status("train", holdup.Status.DOWN, sys.argv[2], **names) or 0)
+worker = holdup.Job("train", 1, **names).worker(0)
+while True:
+    worker.output()
+    time.sleep(0.01)
 """
 
 
@@ -113,3 +125,17 @@ def test_a_spark_application_pages_until_its_failed_query_starts_again(
         pager.await_page("The streaming query 'settle' has failed")
         (tmp_path / "poison").unlink()
         pager.await_quiet()
+
+
+def test_a_managers_word_reaches_its_own_form_of_a_default_name(tmp_path: Path) -> None:
+    credentials = make_credentials(tmp_path / "credentials")
+    with Cluster(tmp_path / "cluster", credentials=credentials) as cluster, contextlib.ExitStack() as jobs:
+        environment = cluster.environment | FROM_CHECKOUT | {"HOLDUP_CREDENTIALS": str(credentials / "job")}
+        for run, form in [("first", "train"), ("second", "train~2")]:
+            jobs.enter_context(started([sys.executable, "-c", PROGRAM, run], environment))
+            await_work(cluster, form, 1)
+        tell = [sys.executable, "-c", PROGRAM, "second", "It lacks a machine."]
+        wait_for(lambda: subprocess.run(tell, env=environment).returncode == 0, "the word to be taken")
+        down = cluster.wait_for_report("train~2", lambda report: report.get("fate") == "down")
+        assert down["verdict"]["text"] == "It lacks a machine."
+        assert "fate" not in cluster.wait_for_report("train", lambda report: report["window"] > down["window"])

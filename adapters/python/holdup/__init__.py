@@ -6,5 +6,6 @@ that has ended, ignore every call. A call that is given `at`, a time as `Job.now
 """
 
 from holdup._binding import NO_OP, Counters, Job, Operator, Relay, Sign, Worker
+from holdup._status import Status, tell_status
 
-__all__ = ["NO_OP", "Counters", "Job", "Operator", "Relay", "Sign", "Worker"]
+__all__ = ["NO_OP", "Counters", "Job", "Operator", "Relay", "Sign", "Status", "Worker", "tell_status"]

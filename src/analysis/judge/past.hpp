@@ -433,6 +433,7 @@ struct Past {
   Retired retired;
   bool awaits_return = false;  // it has lost a worker, and no launch has begun all its workers since
   int longest_life = 0;        // in windows, between two of its `restarts`
+  int since_rebirth = 0;       // of any worker, which need not have counted as a restart
 
   MSGPACK_DEFINE(age, lessons, stopped, harmed, kept_up, retired, usual_step, path_step, unlisted_busy, unlisted_link,
                  broke, active, members, arrears, job, phase, stages, fillers, links, usual_delay, tracks, runners_up,
@@ -440,7 +441,7 @@ struct Past {
                  uploads, usual_crowding, retired, spells, since_spell, retired, recess, since_end, failed_for,
                  event_time, leftover, failed, work, stall, claims, unclaimed, harm, usual_workers, to_accept, elastic,
                  supply, passed, samples, waves, chores, deaths, lull, flow, tcp, planned, change_of_pace, suspects,
-                 awaits_return, longest_life)
+                 awaits_return, longest_life, since_rebirth)
 };
 
 // After a break, nothing that was going on still is.

@@ -18,6 +18,7 @@ bool starts_again(const Case& now, Verdict& verdict) {
     broke |= now.seen.workers[id].vitals.failures > 0 ||
              (member.reborn && (member.absence == Member::Absence::silent || now.before.members[id].silent_slices > 0));
   }
+  verdict.next.since_rebirth = reborn ? 0 : std::min(verdict.next.since_rebirth, kRestartWindows) + 1;
   if (!reborn || now.seen.spec.window == now.seen.spec.earliest) return false;
   return std::exchange(broke, false) || !verdict.symptom.halted.empty() || (now.before.stopped && now.before.harmed);
 }
@@ -101,9 +102,8 @@ bool has_failed_to_return(const Case& now, Past& next) {
 // page takes, so only further restarts bring one.
 bool is_in_a_loop(const Case& now, const Past& next) {
   constexpr int kLeastProof = 5, kMostProof = 40;
-  return next.restarts >= kRestarts &&
-         (next.since_restart <= std::min(kLeastProof + 2 * next.longest_life, kMostProof) ||
-          std::ranges::none_of(now.members, &Member::is_alive));
+  const bool has_proved = next.since_restart > kMostProof || next.since_rebirth > kLeastProof + 2 * next.longest_life;
+  return next.restarts >= kRestarts && (!has_proved || std::ranges::none_of(now.members, &Member::is_alive));
 }
 
 // An elastic job does not start again, but replaces the workers that die. A large one loses a few all the time.

@@ -100,7 +100,7 @@ Past after_restart(Past past, const WindowSpec& spec, const Relaunch& relaunch) 
   past.job.counts_results = false;
   past.claims.clear();
   past.elastic = {};
-  past.age = past.since_restart = 0;
+  past.age = past.since_restart = past.since_rebirth = 0;
   past.restarts = restarts;
   past.longest_life = longest_life;
   return past;
