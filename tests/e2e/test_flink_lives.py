@@ -91,6 +91,26 @@ def test_finished_subtasks_are_still_ended_after_a_long_failover(cluster: Cluste
         cluster.wait_for_report(JOB, lambda r: r["window"] > back and runs_beside_its_finished_backfill(r), 90)
 
 
+def test_a_lost_task_manager_is_not_listed_for_the_subtasks_that_had_finished_on_it(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    """On another machine nothing would prove its exit, and it would be listed for good."""
+    settings = {"parallelism.default": 2, "taskmanager.numberOfTaskSlots": 1, "heartbeat.timeout": "8s"}
+    with Flink(tmp_path, cluster.address, settings) as flink:
+        flink.submit(JOB, "Shipments", flink.faults, "backfill")
+        cluster.wait_for_report(JOB, runs_beside_its_finished_backfill)
+        flink.start_task_manager(3)
+        flink.task_managers[2].kill()
+        killed = time.time()
+
+        def has_moved(report: Json) -> bool:
+            return bool(report["window"] > killed and sum(map(is_at_work, named(report, "Source: parcels"))) == 2)
+
+        moved = cluster.wait_for_report(JOB, has_moved, 120)
+        whole = cluster.wait_for_report(JOB, lambda r: has_moved(r) and "silent" not in str(r["missing"]), 120)
+        assert whole["window"] - moved["window"] < 30, "it was waited for until its exit counted"
+
+
 def test_a_task_manager_that_is_told_to_stop_leaves_its_subtasks_missing(cluster: Cluster, tmp_path: Path) -> None:
     settings = {"taskmanager.numberOfTaskSlots": 2}
     with Flink(tmp_path, cluster.address, settings) as flink:

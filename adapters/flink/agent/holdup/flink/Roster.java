@@ -1,12 +1,13 @@
 package holdup.flink;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.flink.runtime.clusterframework.types.ResourceID;
 import org.apache.flink.runtime.deployment.TaskDeploymentDescriptor;
 import org.apache.flink.runtime.execution.ExecutionState;
 import org.apache.flink.runtime.executiongraph.Execution;
@@ -33,10 +34,11 @@ final class Roster {
   private final Map<JobVertexID, Integer> firstWorkers = new HashMap<>();
   private final Map<JobVertexID, String> operators = new HashMap<>();
   private final Map<ExecutionVertex, Execution> deployed = new HashMap<>();
+  // Of a finished subtask, the execution that last ended it again.
+  private final Map<ExecutionVertex, Execution> enders = new HashMap<>();
   private final Map<ConsumerVertexGroup, int[]> knownReceivers = new IdentityHashMap<>();
   private int workers;
   private String run;
-  private ExecutionVertex repeater;
 
   Roster(ExecutionGraph graph) {
     this.graph = graph;
@@ -70,7 +72,9 @@ final class Roster {
 
   synchronized Assignment assign(Execution execution, TaskDeploymentDescriptor descriptor) {
     final ExecutionVertex subtask = execution.getVertex();
+    final Execution last = deployed.get(subtask);
     final Assignment result = identify(execution);
+    enders.remove(subtask);
     result.job = Names.ofJob(graph.getJobName(), graph.getJobID());
     result.program = program;
     result.run = runOf(execution);
@@ -81,7 +85,7 @@ final class Roster {
         .mapToInt(input -> firstWorkers.get(input.getProducer().getJobVertexId()))
         .toArray();
     assignOutputs(subtask, descriptor, result);
-    result.finished = endsToRepeat(execution);
+    result.finished = endsToRepeat(execution, last);
     return result;
   }
 
@@ -106,18 +110,30 @@ final class Roster {
   }
 
   // While no subtask runs, the analyzer may close the generation, and the next awaits every worker. So the first
-  // subtask to come back ends the finished ones again. It does so at each attempt, since one may fail before it has.
-  private List<Assignment> endsToRepeat(Execution execution) {
+  // subtask to come back ends the finished ones again. So does the first to leave the TaskManager on which they ended,
+  // which may be lost, and is listed until all its workers have gone elsewhere. It does so at each attempt, since one
+  // may fail before it has.
+  private List<Assignment> endsToRepeat(Execution execution, Execution last) {
     final boolean first =
         deployed.values().stream().noneMatch(other -> other != execution && ALIVE.contains(other.getState()));
-    if (!first && execution.getVertex() != repeater) {
-      return List.of();
+    final boolean moves = last != null && !placeOf(last).equals(placeOf(execution));
+    final List<Assignment> finished = new ArrayList<>();
+    for (ExecutionVertex subtask : deployed.keySet()) {
+      final Execution other = subtask.getCurrentExecutionAttempt();
+      if (other.getState() != ExecutionState.FINISHED) {
+        continue;
+      }
+      final Execution ender = enders.getOrDefault(subtask, other);
+      if (first || ender.getVertex() == execution.getVertex() || (moves && placeOf(ender).equals(placeOf(last)))) {
+        enders.put(subtask, execution);
+        finished.add(identify(other));
+      }
     }
-    final List<Assignment> finished = deployed.keySet().stream().map(ExecutionVertex::getCurrentExecutionAttempt)
-        .filter(other -> other.getState() == ExecutionState.FINISHED)
-        .map(this::identify).collect(Collectors.toList());
-    repeater = finished.isEmpty() ? null : execution.getVertex();
     return finished;
+  }
+
+  private static ResourceID placeOf(Execution execution) {
+    return execution.getAssignedResourceLocation().getResourceID();
   }
 
   private void assignOutputs(ExecutionVertex subtask, TaskDeploymentDescriptor descriptor, Assignment result) {
