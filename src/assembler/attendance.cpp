@@ -157,10 +157,17 @@ Attendance take(const cluster::SourceTable& table, const FencedWindow& fenced) {
 }  // namespace
 }  // namespace roll_call
 
+void await_orders(const FencedWindow& fenced, Attendance& attendance) {
+  attendance.table.take_orders_due(fenced.window + 1);
+  // They must not be left for a later launch.
+  attendance.over &= attendance.table.orders.empty() && attendance.table.ordered_out.empty();
+}
+
 Attendance take_attendance(const cluster::SourceTable& table, const FencedWindow& fenced) {
   HOLDUP_ASSERT(!table.runs.empty() && fenced.previous < fenced.window);
   Attendance attendance = roll_call::take(table, fenced);
   follow_settings(fenced, attendance);
+  await_orders(fenced, attendance);
   roll_call::check_invariants(attendance.table);
   HOLDUP_ASSERT(attendance.reported || (fenced.segments.empty() && attendance.expired.empty()));
   return attendance;

@@ -65,6 +65,9 @@ struct Attendance {
   bool over = false;      // no later window will have one, unless a source says hello
 };
 
+// Gives the next window the operator's orders that are due in it, and keeps the job open for the later ones.
+void await_orders(const FencedWindow& fenced, Attendance& attendance);
+
 // The statements have passed cluster::open_envelope. Their order does not matter.
 Attendance take_attendance(const cluster::SourceTable& table, const FencedWindow& fenced);
 

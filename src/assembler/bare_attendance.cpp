@@ -182,6 +182,7 @@ class BareRollCall {
 Attendance take_bare_attendance(const cluster::SourceTable& table, const FencedWindow& fenced) {
   Attendance attendance = BareRollCall(table, fenced).take();
   follow_settings(fenced, attendance);
+  await_orders(fenced, attendance);
   return attendance;
 }
 

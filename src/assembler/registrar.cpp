@@ -103,6 +103,7 @@ wire::Task<wire::Hello::Reply> Registrar::hello(wire::Hello request) {
   }
   if (!opens) {
     if (!context_.mirror.fresh()) co_return defer("the cluster is not ready");
+    if (!routing_.is_home(filing.job)) co_return defer("this cell does not know which cell has the job");
     if (!is_running(context_.ledger().job(filing.job))) co_return co_await note_stop(filing);
     co_return co_await file(filing);
   }

@@ -1,5 +1,5 @@
 // An operator's word that some of a job's missing workers have gone for good. It waits in the job's table of sources,
-// and the next window to be sealed takes them off the roster.
+// and the window in which it was given takes them off the roster.
 #pragma once
 
 #include <set>

@@ -155,10 +155,16 @@ struct SourceTable {
   std::uint32_t empty_windows = 0;          // in a row, up to a bound, with no segment though one could have come
   bool reopened = false;                    // the job was closed, and no generation has begun since
   std::vector<Run> absent;                  // each has only a launch, and at least one source
-  std::set<WorkerId> ordered_out;           // by an operator, since the last window
+  std::set<WorkerId> ordered_out;           // by an operator, from the next window on
   std::map<std::string, Setting> settings;  // assembler/job_settings.hpp has the rule
   std::optional<ManagersWord> word;
+  // Those that wait for the window in which each was given, as their processes may have run in the earlier ones.
+  std::map<WindowId, std::set<WorkerId>> orders;
 
+  // That window is the next to be decided.
+  void take_orders_due(WindowId next) {
+    while (!orders.empty() && orders.begin()->first <= next) ordered_out.merge(orders.extract(orders.begin()).mapped());
+  }
   const Run& current() const { return runs.front(); }
   // Whether any source of the launch is absent, and still on the roster.
   bool has_absent(const wire::Launch& launch) const {
@@ -180,7 +186,7 @@ struct SourceTable {
            (current().launch.is_elastic() ? !current().coordinated : current().running() < current().launch.workers);
   }
   bool operator==(const SourceTable&) const = default;
-  MSGPACK_DEFINE(generation, runs, departed, empty_windows, reopened, absent, ordered_out, settings, word)
+  MSGPACK_DEFINE(generation, runs, departed, empty_windows, reopened, absent, ordered_out, settings, word, orders)
 };
 
 }  // namespace holdup::cluster

@@ -225,6 +225,12 @@ TEST_F(Roster, NorIfTheJobHadGoneOnWithoutIt) {
   EXPECT_TRUE(is_complete(202));
 }
 
+TEST_F(Roster, NorByAProcessThatHadBegunBeforeItFellSilentAndIsOnlyHeardNow) {
+  lose(add({}, {{0}}), 0, 19);
+  lose(add({}, {{7, 20}}), 10, 500);
+  EXPECT_THAT(at(200).spec.silent, ElementsAre(7));
+}
+
 TEST_F(Roster, ThoughTheOthersThatDiedTogetherLeave) {
   lose(add({}, {{7}}), 2, 500);
   lose(add({}, {{8}}), 70, 500);

@@ -3,6 +3,9 @@
 
 #include <gmock/gmock.h>
 
+#include "segment/envelope.hpp"
+#include "wire/rpc.hpp"
+
 namespace holdup::peer {
 namespace {
 
@@ -92,6 +95,23 @@ TEST_F(SeveralCells, OneThatIsCutOffServesItsJobsAndTakesNoNewOnes) {
   run(10);
   EXPECT_TRUE(cells.cell(cells.cell_of("both")).oracle->reports("both").rbegin()->second.complete);
   cells.check_reports();
+}
+
+TEST_F(SeveralCells, OneThatIsCutOffDoesNotTakeALaunchersWordForAnothersJob) {
+  add_cells(3);
+  cells.cut_off(3);
+  run(6);
+  ASSERT_TRUE(are_watched(start("job", 1, 1)));
+  const WindowId now = window_at(stage.world.now());
+  const wire::Statement stop{.kind = wire::Statement::Kind::stop, .source = 1, .window = now, .deadline = now + 30};
+  const wire::Hello hello{"job0", {segment::enclose(now, pack(stop))}};
+  sim::Loop loop(stage.world);
+  sim::Network network(stage.fabric, loop, "launcher");
+  std::optional<wire::Hello::Reply> reply;
+  network.call(cells.peers_of(3).front(), wire::to_frame(wire::Hello::kType, hello), kSecond,
+               [&](wire::Frame frame) { reply = wire::outcome_of<wire::Hello::Reply>(std::move(frame)); });
+  run(2);
+  EXPECT_EQ(reply.value().status, wire::HelloStatus::retry);
 }
 
 // The claim is over before the others have copied its outcome.

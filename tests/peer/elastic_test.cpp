@@ -100,6 +100,17 @@ TEST_F(Lives, ALaunchersWordReachesTheRosterOfAJobThatHasClosed) {
   EXPECT_TRUE(report(86).complete);
 }
 
+TEST_F(Elastic, ADismissalDoesNotReachBackToTheSecondsInWhichItsProcessRan) {
+  ++machine;
+  Source& other = launch(run, {7});
+  at(2.05);
+  cut_off(other);
+  at(15.3);
+  kill(other);
+  dismiss({7});
+  EXPECT_EQ(amiss_through(17), "2-14: 7 silent; 15: 7 silent, 7 expired");
+}
+
 TEST_F(Elastic, ANewRunTakesOverOnceItIsAsLarge) {
   driver.open(5);
   at(1.5);

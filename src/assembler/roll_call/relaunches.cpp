@@ -30,15 +30,16 @@ bool is_newcomer(const RollCall& call, SourceId id) {
   return call.showings.contains(id) && call.showings.at(id).known_until == kNever;
 }
 
-// When a newcomer began, if no member was heard. One that stopped in this window before then does not count.
-std::optional<Nanos> lone_beginning(const RollCall& call, const Run& run) {
+// When a newcomer began, if no member has been heard since. One that had only been cut off may be older than they are.
+std::optional<Nanos> lone_beginning(RollCall& call, Run& run) {
   Nanos began = kNever, heard_until = 0;
-  for (const auto& [id, known] : run.sources) {
-    const Showing& showing = call.showings.at(id);
+  for (const auto& [id, known] : sources_of(call, run)) {
+    const auto showing = call.showings.find(id);
     if (is_newcomer(call, id)) {
-      began = std::min(began, known.began);
-    } else if (showing.is_heard()) {
-      heard_until = std::max(heard_until, showing.spoke && !showing.departs ? kNever : known.heard_until);
+      began = std::min(began, known->began);
+    } else if (!known->has_left) {
+      const bool runs_on = showing != call.showings.end() && showing->second.spoke && !showing->second.departs;
+      heard_until = std::max(heard_until, runs_on ? kNever : known->heard_until);
     }
   }
   return began != kNever && heard_until - kSliceLength <= began ? std::optional(began) : std::nullopt;

@@ -65,7 +65,7 @@ void Audit::check_expiries() {
     const bool is_relaunched = standing.moved || relaunched(process.launch) > standing.heard;
     const bool has_given_way = is_relaunched && (standing.succeeded || is_followed(process));
     const bool is_ordered_out = std::ranges::any_of(history_.lives, [&](const Life& life) {
-      return life.process == &process && history_.was_dismissed(life.key.worker, report_->seal.at);
+      return life.process == &process && history_.was_dismissed(life.key.worker, close_of(window_) + kClockSlack);
     });
     for (const WorkerId worker : standing.named) {
       demand(report_->expired.contains(worker), "promise 3: the expiry of worker {} is not announced", worker);

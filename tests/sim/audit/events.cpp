@@ -180,7 +180,7 @@ void Audit::check_declared() const {
       return fits && !is_down(worker, process.launch);
     };
     demand(lists(worker) || std::ranges::any_of(history_.processes, explains) ||
-               history_.was_dismissed(worker, report_->seal.at),
+               history_.was_dismissed(worker, close_of(window_) + kClockSlack),
            "promise 3: worker {} has not started or was cut short, and is not listed", worker);
     demand(ran_throughout(worker) || !report_->seal.had_holders ||
                report_->seal.at + kClockSlack >= close_of(window_) + kPromisedGrace,
