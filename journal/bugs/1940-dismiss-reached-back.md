@@ -6,6 +6,8 @@
 
 **Fix.** An order waits in the job's table for the window in which it was given. The job stays open until then, so that an order cannot be left for a later launch. The oracle had allowed a dismissal in any window that was sealed after it, and now does so only from its own.
 
-**Test.** `Elastic.ADismissalDoesNotReachBackToTheSecondsInWhichItsProcessRan`.
+`simulate --placed 35` then showed an older fault. A draft takes a late process for a silent one, so an order for a number that it shared with a dead process made an early answer `complete` without it. A draft now lists such a process if it delivered the last sealed window.
+
+**Tests.** `Elastic.ADismissalDoesNotReachBackToTheSecondsInWhichItsProcessRan` and the test after it.
 
 **Cost.** The first complete report comes about seven seconds later.

@@ -20,19 +20,24 @@ std::map<wire::SourceId, std::vector<WorkerId>> sources_of(const cluster::Run& r
   return sources;
 }
 
-// A process that its coordinator has let go leaves the roster once a new one begins while it is silent. If it delivered
-// the last sealed window, a draft may take for silence what is only lateness.
+// A silent process leaves the roster by an operator's order, or if its coordinator has let it go and a new one begins.
+// If it delivered the last sealed window, a draft may take for silence what is only lateness.
 void list_left_unheard(const cluster::SourceTable& sealed, assembler::Attendance& drafted) {
   const cluster::Run& run = sealed.current();
   if (run.launch != drafted.table.current().launch) return;
   std::vector<WorkerId>& silent = drafted.spec.silent;
+  std::set<WorkerId> ordered_out = sealed.ordered_out;
+  for (const auto& [window, workers] : sealed.orders) ordered_out.insert(workers.begin(), workers.end());
+  const auto is_ordered_out = [&](WorkerId worker) { return ordered_out.contains(worker); };
   for (const auto& [id, source] : run.sources) {
     if (source.heard_until != 0 || drafted.table.current().sources.contains(id) || drafted.table.departed.contains(id))
       continue;
     const auto releases_it = [&workers = source.workers](const auto& each) {
       return each.second.vouch.released && each.second.vouch.covers(workers.front());
     };
-    if (source.workers.empty() || std::ranges::none_of(run.vouches, releases_it)) continue;
+    if (source.workers.empty() ||
+        (std::ranges::none_of(run.vouches, releases_it) && std::ranges::none_of(source.workers, is_ordered_out)))
+      continue;
     for (const WorkerId worker : source.workers) {
       if (const auto place = std::ranges::lower_bound(silent, worker); place == silent.end() || *place != worker)
         silent.insert(place, worker);

@@ -111,6 +111,22 @@ TEST_F(Elastic, ADismissalDoesNotReachBackToTheSecondsInWhichItsProcessRan) {
   EXPECT_EQ(amiss_through(17), "2-14: 7 silent; 15: 7 silent, 7 expired");
 }
 
+TEST_F(Elastic, NorDoesItTakeAProcessThatIsOnlyLateOutOfAnEarlyAnswer) {
+  launch(run, {10, 11}, 5);
+  at(10.5);
+  dismiss({11});
+  std::vector<std::string> answers;
+  sim::Machine::Boot& peer = *peers.at("a").boot();
+  const auto ask_early = [&]() -> wire::Task<> { answers.push_back(co_await peer.node.early_answer("job", 0)); };
+  for (int half_seconds = 22; half_seconds < 32; ++half_seconds) {
+    at(half_seconds / 2.0);
+    peer.orders.spawn(ask_early());
+  }
+  EXPECT_EQ(amiss_through(16), "");
+  EXPECT_THAT(answers, testing::AllOf(testing::SizeIs(10),
+                                      testing::Each(testing::Not(testing::HasSubstr(R"("complete":true)")))));
+}
+
 TEST_F(Elastic, ANewRunTakesOverOnceItIsAsLarge) {
   driver.open(5);
   at(1.5);

@@ -79,7 +79,8 @@ Faults::Undo Faults::relaunch_without() {
 // All processes are cut off, and another joins meanwhile. Only the first comes back, which may be the coordinator.
 Faults::Undo Faults::join_while_cut_off() {
   Job& job = random_.pick(cluster_.jobs);
-  if (!job.elastic || !troubled_.insert(&job).second) return nullptr;
+  const auto is_running = [](const auto& source) { return source != nullptr; };
+  if (!job.elastic || !std::ranges::all_of(job.processes, is_running) || !troubled_.insert(&job).second) return nullptr;
   for (const auto& source : job.processes | std::views::drop(1)) cut_off_for_good(*source);
   stage_.world.after(random_.between(12, 20) * kSecond, cut_off(job.address(0)));
   later(random_.between(1, 4) * kSecond, [this, &job] {
