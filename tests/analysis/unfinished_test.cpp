@@ -130,6 +130,15 @@ TEST(UnfinishedWork, ABacklogThatIsWorkedOffIsAsOldAsItIs) {
   expect_true_latency({.work = stop}, 55);
 }
 
+TEST(UnfinishedWork, IsMeasuredInAllOfAJobThatIsLargerThanItsFocus) {
+  const Partitions job{.count = 12, .write = Partitions::from(10, ms(5), ms(200), 9)};
+  std::vector<SealedWindow> windows = held_to("latency=2s", job.script(30), 30);
+  const std::vector<Json> whole = reports(windows);
+  for (SealedWindow& window : windows) window.spec.focus = 16;
+  EXPECT_EQ(reports(windows)[29]["measures"]["latency"], whole[29]["measures"]["latency"]);
+  EXPECT_EQ(course(whole).back(), 'x');
+}
+
 TEST(UnfinishedWork, ADeadSinkBehindBuffersMeetsNoObjective) {
   const std::vector<Json> all = held({.buffered = 1000, .write = Partitions::from(10, ms(5), kForEver)},
                                      "latency=5s,backlog=500,throughput=200,progress=5s", 30);

@@ -5,7 +5,7 @@
 namespace holdup::analysis {
 
 bool has_driver(const Case& now) {
-  const JobTotals& totals = now.totals;
+  const JobTotals& totals = now.job().totals;
   return totals.input.count == 1 && now.job().members[totals.input.fullest].receives &&
          (totals.goes_in_batches() || now.seen.spec.is_elastic());
 }
@@ -16,7 +16,7 @@ bool has_due_outputs(const Member& member) {
 }
 
 void follow_tasks(const Case& now, StallPast& past) {
-  const BacklogTotals& input = now.totals.input;
+  const BacklogTotals& input = now.job().totals.input;
   if (!has_driver(now)) {
     past.tasks = 0;
     past.since_task = -1;

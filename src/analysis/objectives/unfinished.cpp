@@ -74,6 +74,9 @@ class Stocktaking {
       return std::ranges::any_of(seen_.workers,
                                  [&](const WorkerFacts& each) { return (each.vitals.*sign).has_value(); });
     };
+    for (const auto& [key, use] : seen_.planned) {
+      if (use.is_open) in_planned_work_.insert(use.worker);
+    }
     has_buffers_ = tells(&segment::Vitals::records_out);
     tells_held_ = tells(&segment::Vitals::held_ns);
     for (const std::string& op : seen_.ops) stages_.push_back(low_half(hash(split_op(op).op)));
@@ -218,10 +221,9 @@ class Stocktaking {
     const Nanos running = seen_.running_for(worker);
     if (running < kLeastAge || !now_.members[id].is_whole() || !leads_to_results(id)) return 0;
     const OpId op = worker.last().op;
-    const auto is_planned = [&](const auto& use) { return use.second.worker == id && use.second.is_open; };
+
     const bool holds_none = (is_outside(op) && !now_.members[id].receives) || now_.fillers.contains(seen_.ops[op]) ||
-                            running > (levels_.since_begun + 1) * kWindowLength ||
-                            std::ranges::any_of(seen_.planned, is_planned);
+                            running > (levels_.since_begun + 1) * kWindowLength || in_planned_work_.contains(id);
     return holds_none ? 0 : running;
   }
 
@@ -296,6 +298,7 @@ class Stocktaking {
   OldestLines backlogs_, messages_;
   std::vector<StageId> stages_;  // by operator
 
+  std::set<WorkerId> in_planned_work_;
   std::map<StageId, Nanos> ages_;
   std::map<std::string, std::vector<Nanos>> overdue_;  // runs, by stage
   Nanos oldest_ = 0, oldest_input_ = 0;                // in any one place, and in any backlog
