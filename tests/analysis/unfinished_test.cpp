@@ -233,7 +233,7 @@ TEST(FinishedWork, AStreamWithNoInputKeepsUpOnlyByItsOwnWord) {
 }
 
 // A driver deals out the tasks of one graph after another to three workers, and puts out each graph's result.
-Script graphs_of(const std::vector<int>& sizes, Nanos rest, std::optional<Nanos> lag = {}) {
+Script graphs_of(const std::vector<int>& sizes, Nanos rest, std::optional<Nanos> lag = {}, bool tells = false) {
   Script script(4);
   Nanos now = ms(1);
   std::map<Nanos, std::int64_t> unfinished{{0, 0}};
@@ -252,7 +252,7 @@ Script graphs_of(const std::vector<int>& sizes, Nanos rest, std::optional<Nanos>
       script.wait(0, now + ms(1));
     }
     script.run(0, now, "schedule");
-    script.output(0, now, 0, lag ? now - began : -1);
+    script.output(0, now, tells ? 300 * rounds : 0, lag || tells ? now - began : -1);
     script.wait(0, now + ms(1));
     unfinished[now] = 0;
     now += rest;
@@ -265,9 +265,13 @@ Script graphs_of(const std::vector<int>& sizes, Nanos rest, std::optional<Nanos>
 TEST(FinishedWork, ALargerGraphIsNoStall) {
   std::vector<int> sizes(15, 15);
   sizes.push_back(400);
-  const std::vector<Json> all = reports(jobs::as_elastic(held_to("progress=5s", graphs_of(sizes, ms(100)), 60)));
-  EXPECT_EQ(course(all), std::string(60, '.'));
-  expect_no_stall(std::span(all).subspan(10));
+  for (const bool tells_its_results : {false, true}) {
+    const std::vector<Json> all =
+        reports(jobs::as_elastic(held_to("progress=5s", graphs_of(sizes, ms(100), {}, tells_its_results), 60)));
+    EXPECT_EQ(course(all), std::string(60, '.'));
+    // Until a counted result is overdue, the job may only be slower.
+    expect_no_stall(std::span(all).subspan(tells_its_results ? 32 : 10));
+  }
 }
 
 TEST(UnfinishedWork, AStreamsLagCountsBesideItsBatches) {

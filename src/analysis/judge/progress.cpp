@@ -32,6 +32,22 @@ bool finishes_tasks(const Case& now, const StallPast& past) {
   return past.since_task >= 0 && past.tasks > 0 && past.since_task * kWindowLength < now.overdue();
 }
 
+std::optional<Ratio> pace_of_a_long_query(const Case& now, const Past& next) {
+  if (!finishes_tasks(now, next.stall)) return std::nullopt;
+  const Rhythm& outputs = now.job().members[now.job().totals.input.fullest].outputs;
+  if (!outputs.is_regular() || outputs.since() < now.overdue(outputs.usual())) return std::nullopt;
+  Nanos useful = 0, usual = 0;
+  for (const auto& [op, before] : now.before.stages) {
+    if (!before.counts_records || before.usual_cost == 0) continue;
+    usual += before.usual_busy;
+    const auto stage = next.stages.find(op);
+    if (stage == next.stages.end() || stage->second.unseen > 0) continue;
+    for (const auto& [id, instance] : stage->second.instances)
+      useful += scale(instance.busy, before.usual_cost, std::max(instance.cost, before.usual_cost));
+  }
+  return usual > 0 ? std::optional(std::min(ratio(useful, usual), kOne)) : std::nullopt;
+}
+
 std::set<WorkerId> find_sifting_crews(const Case& now) {
   std::set<WorkerId> reading, others;
   for (const WorkerId id : now.seen.ids()) {

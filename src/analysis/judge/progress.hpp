@@ -17,6 +17,10 @@ void follow_tasks(const Case& now, StallPast& past);
 // Whether they have lately. `past` is as `follow_tasks` left it.
 bool finishes_tasks(const Case& now, const StallPast& past);
 
+// While a query outlasts the job's usual ones and its tasks get done: the work that those do at their usual cost, times
+// the usual. It is at most 1. A larger query has its results later, and loses no time.
+std::optional<Ratio> pace_of_a_long_query(const Case& now, const Past& next);
+
 // The crews whose outputs come only by chance, and which work through their input as it comes.
 std::set<WorkerId> find_sifting_crews(const Case& now);
 

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "analysis/judge/measures/series.hpp"
+#include "analysis/judge/progress.hpp"
 #include "analysis/judge/speeds.hpp"
 
 namespace holdup::analysis {
@@ -313,6 +314,14 @@ Pace measure_throughput(const Case& now, Past& next, Symptom& symptom) {
   // With no outputs, messages stand in for progress, and a few of those come by chance.
   if ((totals.in_lock_step || totals.markers == 0) && !now.keeps_up)
     effort.records = records_in_lock_step(now, effort.horizon, next, symptom);
+
+  if (const std::optional<Ratio> done = past.counts_results ? pace_of_a_long_query(now, next) : std::nullopt) {
+    symptom.throughput = done;
+    symptom.counted = true;
+    symptom.shortfall = beyond(kOne, *done);
+    pace.slower = *done >= kFlatOut ? kOne : ratio(kOne, *done + 1);
+    return pace;
+  }
 
   // These two are followed in any case, as they stand in while some of a stream's events are lacking.
   const auto messages = measure_rate(now, effort, "messages", past.messages, symptom);
