@@ -57,6 +57,8 @@ The misses in a fault are mostly the place of a record within one buffer, which 
 
 A job's own figure includes the wait for its trigger. Counting that would make every stream with a long trigger breach a limit that it meets today, so the wait is left out while the query has time to rest, as other timers are. A healthy stream with a trigger of 2 s measured 0.35 s where its own figure was 2.5 s.
 
+Under a slow store, with six files in a batch, all ten late batches of a Spark 4.1 stream were within 1.5 of its own figure, the last at 61.3 s for 61.2 s.
+
 ## Open
 
 - A Spark source that tells neither a latest offset nor files is taken to leave nothing unread. A driver that hangs while it asks its source for offsets looks idle, so only `throughput` shows that.

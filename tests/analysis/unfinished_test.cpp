@@ -298,6 +298,26 @@ TEST(UnfinishedWork, ARestAfterWorkThatKeepsFailingMeetsNothingAndIsNoAllClear) 
     EXPECT_THAT(report["verdict"]["text"].get<std::string>(), testing::HasSubstr("is not done"));
 }
 
+TEST(UnfinishedWork, TasksThatNeverGetAWorkerAreNoAllClearAndInTheEndAStall) {
+  // Dask's scheduler counts the tasks of a graph as records, which give it a past.
+  for (const std::uint64_t records : {0, 6}) {
+    Script script(1);
+    script.wait(0, 0);
+    script.run(0, ms(2000), "update graph", records);
+    script[0].lines.push_back({ms(2050), Kind::wait, script.op("schedule"), script.op("a free worker")});
+    for (Nanos now = ms(99); now < ms(330'000); now += ms(100))
+      script[0].vitals[now] = {.backlog = now > ms(2000) ? 6 : 0};
+    const std::vector<Json> all = reports(jobs::as_elastic(script.cut(330)));
+    for (const Json& report : std::span(all).subspan(6))
+      EXPECT_NE(report["health"]["state"], "fine") << report["window"];
+    EXPECT_EQ(all[250]["health"]["state"], "unknown");
+    for (const Json& report : std::span(all).subspan(310)) {
+      EXPECT_EQ(report["health"]["state"], "stopped") << report["health"] << report["verdict"];
+      EXPECT_EQ(report["verdict"].value("dependency", ""), "a free worker") << report["verdict"];
+    }
+  }
+}
+
 // All of a second's work falls in its first or its last 300 ms. From second 10 the cluster sheds the first 600 ms.
 std::vector<Json> shed_until(int until, bool works_first, const std::string& objectives) {
   const auto gap = [=](WorkerId, Nanos now) {

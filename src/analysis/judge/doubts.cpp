@@ -1,6 +1,7 @@
 #include "analysis/judge/doubts.hpp"
 
 #include "analysis/judge/demand.hpp"
+#include "analysis/judge/progress.hpp"
 #include "analysis/judge/speeds.hpp"
 #include "analysis/judge/tcp_trouble.hpp"
 
@@ -69,6 +70,10 @@ std::optional<Doubt> find_doubt(const Case& now, const Verdict& verdict) {
   if (std::optional<Doubt> results = doubt_of_results(now)) return results;
   if (now.totals.unanswered >= kRateSteps * kWindowLength)
     return Doubt{unanswered, now.totals.unanswered, static_cast<int>(now.totals.longest_asker)};
+  if (const std::optional<WorkerId> id = find_unserved(now)) {
+    const WorkerFacts& worker = now.seen.workers[*id];
+    return Doubt{unserved, now.seen.running_for(worker), static_cast<int>(*id), now.seen.ops[worker.last().op]};
+  }
   if (std::optional<Doubt> debt = doubt_of_rest(now)) return debt;
   for (const Track& track : verdict.next.tracks) {
     const Finding& suspect = track.finding();

@@ -14,6 +14,7 @@ struct Doubt {
     lost_results,   // the worker is silent, and no other puts out results for its pipeline
     unanswered,     // no request of the worker's has ever been answered, and the first has waited for `value`
     owes,           // the worker deals out tasks and has none out, but its work has been unfinished for `value`
+    unserved,       // the worker has the job's tasks, and has waited for `value` for the system in `op`
     held,           // the worker's process is kept from running for the part `value` of its time
     loses_packets,  // TCP sends the part `value` of its packets again between two hosts of a job that is flat out
     drifted,        // a job that is flat out has come to do only the part `value` of what it did

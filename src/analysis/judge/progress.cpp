@@ -48,6 +48,15 @@ std::optional<Ratio> pace_of_a_long_query(const Case& now, const Past& next) {
   return usual > 0 ? std::optional(std::min(ratio(useful, usual), kOne)) : std::nullopt;
 }
 
+std::optional<WorkerId> find_unserved(const Case& now) {
+  const BacklogTotals& input = now.totals.input;
+  if (!now.seen.spec.is_elastic() || input.count != 1 || input.backlog == 0) return std::nullopt;
+  const WorkerFacts& worker = now.seen.workers.at(input.fullest);
+  const bool waits = now.seen.running_for(worker) >= kRateSteps * kWindowLength &&
+                     !split_op(now.seen.ops.at(worker.last().op)).system.empty();
+  return waits && now.totals.busy < kOne + kCollapsed ? std::optional(input.fullest) : std::nullopt;
+}
+
 std::set<WorkerId> find_sifting_crews(const Case& now) {
   std::set<WorkerId> reading, others;
   for (const WorkerId id : now.seen.ids()) {

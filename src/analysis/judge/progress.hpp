@@ -21,6 +21,9 @@ bool finishes_tasks(const Case& now, const StallPast& past);
 // the usual. It is at most 1. A larger query has its results later, and loses no time.
 std::optional<Ratio> pace_of_a_long_query(const Case& now, const Past& next);
 
+// The worker that has an elastic job's tasks, if it waits for an outside system and no other worker does anything.
+std::optional<WorkerId> find_unserved(const Case& now);
+
 // The crews whose outputs come only by chance, and which work through their input as it comes.
 std::set<WorkerId> find_sifting_crews(const Case& now);
 

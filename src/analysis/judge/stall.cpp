@@ -4,6 +4,7 @@
 #include "analysis/judge/confirmation.hpp"
 #include "analysis/judge/dead_links.hpp"
 #include "analysis/judge/doubts.hpp"
+#include "analysis/judge/progress.hpp"
 #include "analysis/judge/quiet_sources.hpp"
 #include "analysis/judge/rare_tasks.hpp"
 #include "analysis/judge/silences.hpp"
@@ -107,11 +108,14 @@ class Stall : WaitGraph {
       // The stamps of a clock that stepped back stand still, which leaves one long run.
       const Nanos running = seen_.running_for(seen_.workers[id]) - last(id).clock_uncertainty;
       const std::optional<Nanos> usual = usual_run(id);
-      const bool holds_up = halted(id) || awaited_.contains(id);
+      // A job needs no past to show that it has waited for longer than any start takes.
+      const bool never_starts = running >= kLongestPhase && find_unserved(now_) == id;
+      const bool holds_up = halted(id) || awaited_.contains(id) || never_starts;
       const Nanos expected = times(usual.value_or(0), holds_up ? kOne : kOverdue);
       // Workers take unlike times to start.
       const bool starting = running >= now_.before.age * kWindowLength && running < kTrustAfter * kWindowLength;
-      if (starting || running < now_.overdue(expected) || (!usual && !(holds_up && now_.has_past()))) continue;
+      if (starting || running < now_.overdue(expected) || (!usual && !(holds_up && now_.has_past()) && !never_starts))
+        continue;
       if (!holds_up && may_be_rare_task(now_, symptom_, seen_.ops[last(id).op], id, running)) continue;
       Finding& finding =
           found.emplace_back(root_of_waits(Trouble::slow_worker, static_cast<int>(id), kNobody, running));

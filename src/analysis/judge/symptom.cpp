@@ -177,6 +177,14 @@ Symptom measure_symptom(const Case& now, Past& next) {
     const Ratio harm = std::max({halted, kAlike, symptom.harm.value_or(0)});
     symptom.strain = symptom.sure_harm = *(symptom.harm = harm);
   }
+  if (const std::optional<WorkerId> id = find_unserved(now);
+      id && now.seen.running_for(now.seen.workers[*id]) >= kLongestPhase) {
+    symptom.halted.insert(now.members[*id].crew);
+    symptom.halted_for = now.seen.running_for(now.seen.workers[*id]);
+    symptom.stopped = true;
+    symptom.throughput = 0;
+    symptom.strain = symptom.sure_harm = *(symptom.harm = kOne);
+  }
   return symptom;
 }
 

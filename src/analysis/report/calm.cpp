@@ -133,6 +133,10 @@ Words describe_doubt(const Case& now, const Doubt& doubt) {
                           "failed, or its stream has left input unread.",
                           capitalised_worker(now, doubt.worker), duration(doubt.value)),
               "Look for failures in the job's log, and at the limit on a batch's size. A restart will not help."};
+    case Doubt::Kind::unserved:
+      return {fmt::format("{} has tasks to give out, and has waited {} for {}. That may only be slow to start.",
+                          capitalised_worker(now, doubt.worker), duration(doubt.value), split_op(doubt.op).system),
+              "Check that the job can get the machines that it asks for."};
     case Doubt::Kind::held:
       return {fmt::format("{} is kept from running for {} of the time, which is more than elsewhere. It is too soon to "
                           "say whether that slows the job.",
