@@ -34,6 +34,22 @@ None of these was measured. They were argued from the code, and only the chosen 
 - "Another process is heard, so this silent one has failed" counted a process that was saying goodbye. With an answer that now stands, Ctrl-C on two ranks of which one has a handler would have paged. It now takes a process that stays.
 - The clock took a gap in one generation for holdup's own absence. A manager's word reopens a job in its old generation, so a cancel an hour after a page would have resumed that page.
 - The clock also counted the gap before any `restarting` report as harm. A job that was stopped in the morning, and waited 4 s for slots in the evening, would have paged at once.
+- An elastic job that had carried on without a worker got no fate at its end. Its reports list that worker for the rest of the minute, with nobody at work, and the test of that ending paged. It is now `stopped`.
+
+## What was run
+
+Each script ran once, with real engines where it names one.
+
+| script | result |
+|---|---|
+| `crashed_elastic_job_never_pages`, with the library and with Dask | 100 and 99 harmed seconds after 100 s, and paging. 0.6.0 reached 59 and fell to 0. |
+| `killed_spark_like_job_never_pages` | All five jobs page. |
+| `refused_spark_like_job_reads_as_ended` | `HoldupJobVanished` fires. 0.6.0 raised nothing. |
+| `finished_job_pages_without_a_goodbye`, with and without the launcher | A warning. 0.6.0 paged. |
+| Flink: a drained TaskManager, a failed redeploy, broken connections, a paused TaskManager | Each pages. |
+| Flink: a replaced TaskManager, a good redeploy, a cancel after a failure, a fault of 7 s | No page. |
+| Spark: a dead query | It pages, and `why` exits with 1. |
+| Spark: a handled failure | No alert. |
 
 ## What it costs
 
