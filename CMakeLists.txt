@@ -7,7 +7,7 @@ set(HOLDUP_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,u
 
 include(cmake/modules.cmake)
 
-foreach(module base segment wire client)
+foreach(module base segment wire client launcher)
   add_subdirectory(src/${module})
 endforeach()
 if(HOLDUP_SERVER)

@@ -7,6 +7,8 @@ The search could crash a job or ignore `holdup_end` (1191). The note covered one
 
 The guesses decided only one thing: whether silence pages. So the default was turned round. Silence with no word is a warning, and whoever can tell a stop from a crash says so.
 
+[The launcher](the-launcher.md) has since been redesigned.
+
 ## The rule
 
 A whole job that is silent pages if one of its lives failed, or if one of its sources has promised that any stop will be told (`should_run`). Otherwise the seal marks the window `vanished`, and the harm clock counts it as good.

@@ -20,7 +20,7 @@ PRIORITIES = {"the library": 9500, "programs": 9000, "build-asan": 8000, "build"
 OTHER_PRIORITY = 6000
 FOR_REAL_PROCESSES = "e2e incidents package image java flink mpi-jobs mpi-others".split()  # purposes of packages
 # All that the Python tests run, by directory.
-PROGRAMS = "src/cli src/client adapters/mpi examples bench/fleet tests/faults tests/limits".split()
+PROGRAMS = "src/cli src/client src/launcher adapters/mpi examples bench/fleet tests/faults tests/limits".split()
 
 
 def install_packages(*purposes: str) -> None:

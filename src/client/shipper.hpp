@@ -41,6 +41,9 @@ class Shipper {
   bool was_heard() const { return courier_.stream() != 0; }
   const std::string& job() const { return courier_.job(); }
   const Sources& sources() const { return courier_.sources(); }
+  const Courier& courier() const { return courier_; }
+  // Whether a worker is open that even an exit with 0 abandons.
+  bool must_end() const;
   // The latest of each worker, of those that are over.
   std::vector<wire::Life> last_lives(bool only_in_doubt) const;
 

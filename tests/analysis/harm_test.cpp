@@ -270,6 +270,22 @@ TEST(Rescale, RunsThatHandOverToOneAnotherAreNoCrashLoop) {
   }
 }
 
+TEST(Rescale, AJobThatKeepsGrowingIsNoCrashLoopButOneThatKeepsLosingAWorkerIs) {
+  const auto kind_after = [](const std::vector<WorkerId>& sizes) {
+    Ranks ranks = computing([](WorkerId, Nanos) { return ms(10); });
+    std::vector<std::string> last = report_bytes(ranks.write(5).cut(5));
+    for (const WorkerId size : sizes) {
+      ranks.count = size;
+      Script script = ranks.write(8);
+      for (WorkerId id = 0; id < size; ++id) script[id].silent_from = ms(5000);
+      last = launch(script, 8, last.back());
+    }
+    return Json::parse(last.at(3))["verdict"]["kind"];
+  };
+  EXPECT_EQ(kind_after({9, 10, 11, 12}), "none");
+  EXPECT_EQ(kind_after({7, 8, 7, 8, 7, 8, 7}), "restarting");
+}
+
 TEST(Incidents, ThreeFaultsInARowAreThree) {
   for (const Nanos gap : {ms(0), ms(10'000)}) {
     const Ranks ranks{[=](WorkerId id, Nanos now) {

@@ -6,11 +6,13 @@ import re
 import signal
 import subprocess
 from collections.abc import Iterator, Mapping, Sequence
+from pathlib import Path
 from typing import Any
 
 from local_cluster import BINARY, Cluster, Json, descendants, job_path, wait_for
 
 HOLDUP_RUN = [str(BINARY), "run", "--"]
+LAUNCHER = str(BINARY.with_name("holdup-run"))
 STOPS = [signal.SIGINT, signal.SIGHUP, signal.SIGTERM]
 # A job that is down is harmed for ten minutes, so its count passes any such mark and then the alert's.
 SURELY_DOWN_S = 10
@@ -21,6 +23,10 @@ def signal_all(pids: Sequence[int], number: int) -> None:
     for pid in pids:
         with contextlib.suppress(ProcessLookupError):
             os.kill(pid, number)
+
+
+def parent_of(pid: int) -> int:
+    return int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[1])
 
 
 def lose_host(*pids: int) -> None:

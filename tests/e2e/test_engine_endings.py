@@ -4,6 +4,7 @@ import os
 import re
 import signal
 import subprocess
+import time
 import uuid
 from pathlib import Path
 
@@ -11,7 +12,7 @@ import local_dask
 import local_mpi
 import local_torch
 import pytest
-from endings import HOLDUP_RUN, STOPS, alert_for, await_work, lose_host, signal_all, started
+from endings import HOLDUP_RUN, STOPS, alert_for, await_work, lose_host, parent_of, signal_all, started
 from local_cluster import ROOT, Cluster, Json, free_ports
 from local_flink import Flink
 from local_spark import Spark
@@ -30,10 +31,6 @@ def process_of(report: Json, worker: int) -> int:
     return int(re.findall(r"\d+", report["workers"][worker]["process"])[-1])
 
 
-def parent_of(pid: int) -> int:
-    return int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[1])
-
-
 def end(ending: str, victim: int, host: int, started_by_user: int) -> str:
     """A failure strikes one process or its host, and a stop is sent to what the user started. Returns the due alert."""
     if ending == "lost host":
@@ -43,16 +40,25 @@ def end(ending: str, victim: int, host: int, started_by_user: int) -> str:
     return "page" if ending in FAILURES else "none"
 
 
-@pytest.mark.parametrize("ending", [*FAILURES, "MPI_Abort", *(stop.name for stop in STOPS)])
+OWN_FAILURES = {"MPI_Abort": signal.SIGUSR1, "_exit": signal.SIGUSR2}  # and the signals that have a rank make them
+# The second must come after mpirun has begun to stop, and within a second.
+TWICE = pytest.param("two interrupts", marks=pytest.mark.soak)
+
+
+@pytest.mark.parametrize("ending", [*FAILURES, *OWN_FAILURES, *(stop.name for stop in STOPS), TWICE])
 def test_mpi(shared_cluster: Cluster, tmp_path: Path, job: str, ending: str) -> None:
     local_mpi.build()
     Bench(shared_cluster, tmp_path).compile("mpicc.openmpi", "endless.c", "-o", "endless")
     environment = os.environ | local_mpi.SETTINGS | ON_THIS_MACHINE | local_mpi.recording(job, shared_cluster.address)
     with started([*OPEN_MPI, "-n", 3, *HOLDUP_RUN, "./endless"], environment, cwd=tmp_path) as mpirun:
         rank = process_of(await_work(shared_cluster, job, 3), 1)
-        if ending == "MPI_Abort":
-            os.kill(rank, signal.SIGUSR1)
-        alert = "page" if ending == "MPI_Abort" else end(ending, rank, parent_of(rank), mpirun.pid)
+        if ending == "two interrupts":
+            mpirun.send_signal(signal.SIGINT)
+            time.sleep(0.4)
+            ending = "SIGINT"
+        if ending in OWN_FAILURES:
+            os.kill(rank, OWN_FAILURES[ending])
+        alert = "page" if ending in OWN_FAILURES else end(ending, rank, parent_of(rank), mpirun.pid)
         assert mpirun.wait(60) != 0
     assert alert_for(shared_cluster, job) == alert
 

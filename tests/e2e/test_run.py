@@ -2,7 +2,7 @@
 
 import contextlib
 import os
-import pty
+import re
 import signal
 import socket
 import subprocess
@@ -11,7 +11,18 @@ import time
 from pathlib import Path
 
 import pytest
-from endings import HOLDUP_RUN, PATIENCE_S, STOPS, alert_for, await_work, lose_host, started, state_of, was_stopped
+from endings import (
+    HOLDUP_RUN,
+    PATIENCE_S,
+    STOPS,
+    alert_for,
+    await_work,
+    lose_host,
+    parent_of,
+    started,
+    state_of,
+    was_stopped,
+)
 from local_cluster import Cluster, descendants, make_credentials, wait_for
 from test_python_harmless import FROM_CHECKOUT
 
@@ -26,6 +37,7 @@ while True:
     time.sleep(0.01)
 """
 CONTAINER = ["unshare", "--pid", "--kill-child", "--mount-proc"]
+KEEPS_STATUSES = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) >= (6, 15)
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root, for a PID namespace")
 
 
@@ -85,22 +97,6 @@ def test_signals_are_passed_on() -> None:
             assert int(next_line(process)) == number
         process.send_signal(signal.SIGUSR2)
         assert process.wait(60) == 0
-
-
-def test_a_terminals_interrupt_arrives_once() -> None:
-    keyboard, terminal = pty.openpty()
-    command = ["setsid", "--ctty", *HOLDUP_RUN, sys.executable, "-c", TAKES_SIGNALS]
-    with subprocess.Popen(command, stdin=terminal, stdout=subprocess.PIPE, text=True) as process:
-        assert next_line(process) == "ready\n"
-        process.send_signal(signal.SIGSTOP)  # or the kernel might merge the two
-        wait_for(lambda: ") T" in Path(f"/proc/{process.pid}/stat").read_text(), "the launcher to pause")
-        os.write(keyboard, b"\x03")
-        assert int(next_line(process)) == signal.SIGINT
-        process.send_signal(signal.SIGCONT)
-        process.send_signal(signal.SIGUSR2)
-        assert process.communicate(timeout=60)[0] == ""
-    os.close(keyboard)
-    os.close(terminal)
 
 
 def test_a_cluster_that_hangs_does_not_keep_the_command_or_its_pipes(live: bool) -> None:
@@ -202,7 +198,89 @@ def test_a_shell_that_succeeds_does_not_hide_a_crash(shared_cluster: Cluster) ->
         await_work(shared_cluster, "piped", 1)
         os.kill(int(next_line(process)), signal.SIGKILL)
         assert process.wait(60) == 0
-    assert alert_for(shared_cluster, "piped") == "warning"
+    assert alert_for(shared_cluster, "piped") in (["page"] if KEEPS_STATUSES else ["page", "warning"])
+
+
+# As torchrun, it stops its child at SIGTERM and then fails. At SIGUSR1 it does so because it has crashed.
+SUPERVISOR = """
+import os, signal, subprocess, sys
+def stop(*_):
+    child.terminate()
+    os.waitpid(child.pid, 0)
+    os._exit(1)
+signal.signal(signal.Signals[sys.argv[1]], stop)
+child = subprocess.Popen(sys.argv[2:])
+signal.pause()
+"""
+
+
+@pytest.mark.skipif(not KEEPS_STATUSES, reason="needs Linux 6.15")
+@pytest.mark.parametrize(
+    "job, name, setup, alert",
+    [
+        ("supervised", "SIGTERM", "", "none"),
+        ("parent-crashes", "SIGUSR1", "", "page"),
+        pytest.param(
+            *("has-to-be-killed", "SIGTERM", "signal.signal(15, lambda *_: os.kill(os.getpid(), 9))", "none"),
+            marks=pytest.mark.xfail(reason="1810: this looks like a kill for memory", strict=True),
+        ),
+    ],
+)
+def test_a_supervisor_that_fails_after_stopping_its_child(
+    shared_cluster: Cluster, job: str, name: str, setup: str, alert: str
+) -> None:
+    command = [*HOLDUP_RUN, sys.executable, "-c", SUPERVISOR, name, *program(job, setup)]
+    with started(command, environment(shared_cluster), stdout=subprocess.PIPE) as process:
+        await_work(shared_cluster, job, 1)
+        os.kill(parent_of(int(next_line(process))), signal.Signals[name])
+        assert process.wait(60) == 1
+    assert alert_for(shared_cluster, job) == alert
+
+
+@pytest.mark.skipif(not KEEPS_STATUSES, reason="needs Linux 6.15")
+def test_a_stop_is_told_while_the_command_goes_on(shared_cluster: Cluster) -> None:
+    """As when torchrun stops its ranks to take in another node."""
+    command = [*HOLDUP_RUN, "sh", "-c", 'trap : TERM; "$@"; sleep 600', "sh", *program("regrouped")]
+    with started(command, environment(shared_cluster), stdout=subprocess.PIPE) as process:
+        await_work(shared_cluster, "regrouped", 1)
+        os.kill(int(next_line(process)), signal.SIGTERM)
+        assert alert_for(shared_cluster, "regrouped") == "none"
+
+
+def test_an_interrupt_counts_though_the_launcher_began_by_ignoring_it(shared_cluster: Cluster) -> None:
+    """As in the background of a script."""
+    setup = "signal.signal(signal.SIGINT, lambda *_: sys.exit(1))"
+    command = ["env", "--ignore-signal=INT", *HOLDUP_RUN, *program("background", setup)]
+    with started(command, environment(shared_cluster), stdout=subprocess.PIPE) as process:
+        next_line(process)
+        await_work(shared_cluster, "background", 1)
+        process.send_signal(signal.SIGINT)
+        assert process.wait(60) == 1
+    assert alert_for(shared_cluster, "background") == "none"
+
+
+def test_an_interrupt_and_then_a_kill_of_every_process_does_not_page(shared_cluster: Cluster) -> None:
+    """As from srun."""
+    command = [*HOLDUP_RUN, *program("step", "signal.signal(signal.SIGINT, lambda *_: None)")]
+    with started(command, environment(shared_cluster)) as process:
+        await_work(shared_cluster, "step", 1)
+        process.send_signal(signal.SIGINT)
+        asked = time.time()
+        shared_cluster.wait_for_report("step", lambda report: report["window"] > asked + 2)
+        lose_host(process.pid)
+    assert alert_for(shared_cluster, "step") == "warning"
+
+
+def test_a_stop_is_told_though_the_only_peer_that_the_job_was_given_has_gone(cluster: Cluster) -> None:
+    first = cluster.peers[-1]
+    with started([*HOLDUP_RUN, *program("moved")], environment(cluster) | {"HOLDUP_CLUSTER": first.address}) as process:
+        await_work(cluster, "moved", 1)
+        first.kill()
+        gone = time.time()
+        cluster.wait_for_report("moved", lambda report: report["complete"] and report["window"] > gone + 2)
+        process.send_signal(signal.SIGHUP)
+        process.wait(60)
+    cluster.wait_for_report("moved", lambda report: was_stopped([report]))
 
 
 def test_a_stop_is_told_though_the_whole_group_is_then_killed(shared_cluster: Cluster) -> None:

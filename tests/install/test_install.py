@@ -44,6 +44,8 @@ def test_the_packages_and_pkg_config(tmp_path: Path, monkeypatch: pytest.MonkeyP
     assert "etcd-server" in run("dpkg-deb", "--field", packages["holdup"], "Depends")
     needed = {each.split()[0] for each in run("dpkg-deb", "--field", packages["libholdup"], "Depends").split(",")}
     assert needed == {"libc6", "libgcc-s1", "libssl3", "libstdc++6"}
+    assert "./usr/bin/holdup-run\n" in run("dpkg-deb", "--contents", packages["libholdup"])
+    assert run(tmp_path / "usr/bin/holdup-run", "--", "printenv", "HOLDUP_LAUNCHER").strip()
 
     description = next(tmp_path.glob("usr/**/holdup.pc"))
     flags = run("pkg-config", "--cflags", "--libs", description).split()

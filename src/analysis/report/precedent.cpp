@@ -77,19 +77,21 @@ Past after_rescale(Past past, bool more) {
 struct Relaunch {
   WindowId since = 0;  // its last report
   bool ended_whole = false, finished = false;
-  bool rescaled = false, grew = false;
+  bool rescaled = false, grew = false, has_more = false;
 };
 
 // A new launch has its own workers. If they are the same as before, they take over their forerunners' past.
 Past after_restart(Past past, const WindowSpec& spec, const Relaunch& relaunch) {
-  const auto [since, ended_whole, finished, rescaled, grew] = relaunch;
+  const auto [since, ended_whole, finished, rescaled, grew, has_more] = relaunch;
   // A job that ended whole and without a failure had finished, or was rescaled on purpose. So was one that was still
   // running well when its successor began.
   const bool broke = std::exchange(past.broke, false);
   const bool meant = !broke && (spec.handed_over || (ended_whole && (finished || rescaled)));
   const bool backed_off = std::exchange(past.failed_for, 0) > 0 && since <= kLongestBackOffWindows;
   const bool in_a_row = (backed_off ? 0 : since) + past.since_restart <= kRestartWindows;
-  const int restarts = meant ? 0 : in_a_row ? past.restarts + 1 : 1;
+  // torchrun stops a healthy launch to take in a node. That does not end a row, as the node may keep leaving.
+  const int added = has_more && !broke && !spec.is_elastic() ? 0 : 1;
+  const int restarts = meant ? 0 : (in_a_row ? past.restarts : 0) + added;
   const int longest_life = restarts > 1 ? std::max(past.longest_life, past.since_restart) : 0;
   past.awaits_return &= since <= kLongestBackOffWindows;
   if (rescaled) past = after_rescale(std::move(past), grew);
@@ -270,7 +272,8 @@ Relaunch relaunch_after(Report report, WindowId since, bool finished, const Numb
           .ended_whole = std::ranges::none_of(elements_of(report, "missing"), is_silent),
           .finished = finished,
           .rescaled = before != after,
-          .grew = after.size() >= before.size()};
+          .grew = after.size() >= before.size(),
+          .has_more = after.size() > before.size()};
 }
 
 // Gives the past a member for each of the report's workers, if it has rows for only some. Returns their numbering.

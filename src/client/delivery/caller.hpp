@@ -47,6 +47,7 @@ class Caller {
   // When the oldest request since the last reply was made.
   std::optional<Nanos> unanswered_since() const { return unanswered_since_; }
   Directory& directory() { return directory_; }
+  const Directory& directory() const { return directory_; }
   wire::Loop& loop() const { return loop_; }
 
  private:

@@ -84,6 +84,7 @@ class Courier {
   std::size_t buffered_bytes() const { return backlog_.bytes(); }
   bool half_full() const { return backlog_.bytes() > options_.budget_bytes / 2; }
   bool answering() const { return caller_.answering(); }
+  const std::map<wire::Address, PeerHealth>& peers() const { return caller_.directory().peers(); }
   // Whether the cluster has taken nothing for seconds, and is not working on anything either.
   bool stuck() const;
   // Why segments are not getting through or are set aside, in words; empty again once they are not.

@@ -81,6 +81,7 @@ class Directory {
 
   PeerHealth& peer(const wire::Address& address) { return peers_[address]; }
   std::map<wire::Address, PeerHealth>& peers() { return peers_; }
+  const std::map<wire::Address, PeerHealth>& peers() const { return peers_; }
   bool all_down() const;
   void put_returned(const wire::Address& address, Nanos sent, Nanos now, std::size_t bytes, bool busy);
   // A Put that is unanswered for this long is sent to the third holder too. It follows what most peers need, since

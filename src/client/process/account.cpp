@@ -130,14 +130,19 @@ class Telling {
 
 }  // namespace
 
+bool means_stop(int signal) { return signal == SIGHUP || signal == SIGINT || signal == SIGTERM; }
+
 Exit exit_with(int status) {
-  const int signal = status - kSignalled;
-  if (signal == SIGHUP || signal == SIGINT || signal == SIGTERM) return Exit::termination;
+  if (means_stop(status - kSignalled)) return Exit::termination;
   return status == 0 ? Exit::success : Exit::failure;
 }
 
+bool has_news(const Account& account, Exit exit) {
+  return !account.sources.empty() || !revised_lives(account, exit).empty();
+}
+
 std::string tell_of_exit(const Account& account, Exit exit, std::chrono::steady_clock::time_point deadline) try {
-  if (account.sources.empty() && revised_lives(account, exit).empty()) return "";
+  if (!has_news(account, exit)) return "";
   const auto statements = [&](Nanos now, wire::SourceId speaker) {
     return last_statements(account, exit, now, speaker);
   };

@@ -21,6 +21,7 @@ namespace holdup::client {
 namespace {
 
 constexpr std::uint32_t kLeastRingEvents = 16, kLargestRingEvents = 1U << 24U;
+constexpr std::size_t kLivePeersInAccount = 3;
 constexpr Nanos kTellUndeliveredAfter = 10 * kSecond;
 constexpr Nanos kWindDown = 50 * kMillisecond;  // of a close's time, for the shipper's last round
 constexpr Nanos kWatchProcessEvery = kSecond;
@@ -77,6 +78,18 @@ Account settings_of(const holdup_options& options, const std::optional<wire::Cre
   for (const wire::Address& peer : wire::cluster_addresses(text(options.cluster))) settings.cluster += peer + ' ';
   if (credentials) settings.credentials = credentials->directory();
   return settings;
+}
+
+// The seeds may have been replaced since, or be in another cell. Processes differ in which peers they put first.
+std::string with_live_peers(const std::string& seeds, const Courier& courier) {
+  std::vector<std::string_view> live;
+  for (const auto& [address, health] : courier.peers()) {
+    if (health.met && !health.down) live.push_back(address);
+  }
+  std::string all;
+  for (std::size_t i = 0; i < std::min(live.size(), kLivePeersInAccount); ++i)
+    (all += live[(courier.source_id() + i) % live.size()]) += ' ';
+  return all + seeds;
 }
 
 // An exit's handler may close a job while other threads still record, and nothing shows that it is one. So the rings of
@@ -289,6 +302,9 @@ void Job::close(Nanos patience, holdup_counters* counters) {
 Account Job::account() const {
   Account account = settings_;
   account.job = shipper_.job();
+  account.cluster = with_live_peers(settings_.cluster, shipper_.courier());
+  account.is_unanswered = !shipper_.courier().answering();
+  account.must_close = shipper_.must_end();
   for (const Source& source : shipper_.sources().all()) {
     account.identity = source.identity();
     if (!source.departed()) account.sources.push_back(source.identity().source);
@@ -305,7 +321,7 @@ void Job::after_round(Sources& sources) {
   sources.set_should_run(should_run_ || launcher_.is_attended());
   if (shipper_.job().empty()) return;
   if (sources.newest() != introduced_) introduce(shipper_.job(), sources.newest());
-  if (launcher_ && !launcher_.knows_of(sources.ids())) launcher_.send(account());
+  if (launcher_ && launcher_.is_due(sources.ids())) launcher_.send(account());
 }
 
 void Job::leave_accounts() {

@@ -8,6 +8,7 @@ namespace holdup::client {
 namespace {
 
 constexpr std::size_t kMostLivesSent = 2048;  // so that a packet has room for them
+constexpr std::chrono::milliseconds kLookForChangesEvery{200};
 
 }  // namespace
 
@@ -22,16 +23,26 @@ LauncherLink::LauncherLink() {
   if (connect(own.number(), launcher.get(), launcher.size) == 0) socket_ = std::move(own);
 }
 
-bool LauncherLink::is_attended() const {
-  char none = 0;
-  return socket_ && recv(socket_.number(), &none, 1, MSG_PEEK) < 0 && errno == EAGAIN;
+bool LauncherLink::is_attended() {
+  if (!socket_) return false;
+  ssize_t size = 0;
+  for (char word = 0; (size = recv(socket_.number(), &word, 1, 0)) > 0;) is_released_ = word != 0;
+  return size < 0 && errno == EAGAIN && !is_released_;
+}
+
+bool LauncherLink::is_due(const std::vector<wire::SourceId>& sources) const {
+  return sources != sent_sources_ || std::chrono::steady_clock::now() >= due_;
 }
 
 void LauncherLink::send(Account account) {
   account.lives.resize(std::min(account.lives.size(), kMostLivesSent));
-  const std::string packet = pack(account);
-  if (::send(socket_.number(), packet.data(), packet.size(), MSG_NOSIGNAL) >= 0 || errno != EAGAIN)
-    sent_ = std::move(account.sources);
+  account.hears_launcher = true;
+  due_ = std::chrono::steady_clock::now() + kLookForChangesEvery;
+  std::string packet = pack(account);
+  if (packet != sent_ && ::send(socket_.number(), packet.data(), packet.size(), MSG_NOSIGNAL) < 0 && errno == EAGAIN)
+    return;
+  sent_ = std::move(packet);
+  sent_sources_ = std::move(account.sources);
 }
 
 }  // namespace holdup::client

@@ -1,8 +1,8 @@
 // A job handle's connection to the `holdup run` that it runs under, which speaks for it once its process has gone.
 //
 // The launcher listens on the abstract Unix socket that $HOLDUP_LAUNCHER names. The handle sends it one packet with its
-// Account whenever its sources change, and a last one as it closes. The launcher sends nothing, and shuts its side when
-// it can no longer promise to tell of a stop. Nothing here waits.
+// Account whenever that changes, and a last one as it closes. The launcher sends a byte, which is 1 while it cannot
+// promise to tell of a stop and else 0. It shuts its side when it never will again. Nothing here waits.
 #pragma once
 
 #include <sys/socket.h>
@@ -29,8 +29,9 @@ class LauncherLink {
   // It does nothing if there is no launcher, or that is out of reach.
   LauncherLink();
 
-  bool is_attended() const;
-  bool knows_of(const std::vector<wire::SourceId>& sources) const { return sources == sent_; }
+  bool is_attended();
+  // New sources are sent at once, and other changes a few times a second.
+  bool is_due(const std::vector<wire::SourceId>& sources) const;
   void send(Account account);
   // In a child of fork, as the launcher takes the end of the connection for the end of the process.
   void leave_to_parent() { socket_ = Descriptor(); }
@@ -39,7 +40,10 @@ class LauncherLink {
 
  private:
   Descriptor socket_;
-  std::vector<wire::SourceId> sent_;
+  bool is_released_ = false;
+  std::vector<wire::SourceId> sent_sources_;
+  std::string sent_;
+  std::chrono::steady_clock::time_point due_;
 };
 
 }  // namespace holdup::client

@@ -1,4 +1,4 @@
-/* Ranks that meet for ever. A rank calls MPI_Abort on SIGUSR1. */
+/* Ranks that meet for ever. A rank calls MPI_Abort on SIGUSR1, and _exit(0) on SIGUSR2. */
 #include <mpi.h>
 #include <signal.h>
 #include <unistd.h>
@@ -7,9 +7,15 @@ static volatile sig_atomic_t gives_up;
 
 static void give_up(int number) { gives_up = number; }
 
+static void leave(int number) {
+  (void)number;
+  _exit(0);
+}
+
 int main(int count, char** arguments) {
   MPI_Init(&count, &arguments);
   signal(SIGUSR1, give_up);
+  signal(SIGUSR2, leave);
   while (!gives_up) {
     usleep(10000);
     MPI_Barrier(MPI_COMM_WORLD);

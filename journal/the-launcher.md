@@ -1,0 +1,66 @@
+# The launcher leaves its command alone
+
+## The problem
+
+0.6.0's launcher passed on every signal that did not come from a terminal, did no job control, and waited 2 s for the cluster (1850). It knew only its own child's status, and only when that child ended (1810).
+
+## Become the command, or stay its parent?
+
+The obvious cure is to `exec` the command and let a second process watch. Signals, terminals and statuses are then right by construction. It was rejected by reasoning, and not built, for three reasons.
+
+- **Nobody would see a signal that the command handles.** A program that takes SIGTERM, cleans up and exits with 1, or is killed after its grace, would page. 0.6.0 promises that it does not.
+- **Before Linux 6.15, only a parent reliably learns a status,** and SIGTERM against SIGKILL is the whole question. So most machines would need the parent anyway, with all of 1850.
+- **A container's first process** takes the watcher with it, so it needs the parent too.
+
+| another way to see a signal | why not |
+|---|---|
+| `ptrace` | A debugger or py-spy could no longer attach, and containers often forbid it. |
+| A `signalfd` in the library's thread | It races with the thread that handles the signal, and torchrun does not load the library. |
+| An `epoll` of a `signalfd`, made before the `exec` | The watcher is woken, but cannot learn by which signal. |
+| Tracepoints | They need privileges. |
+
+So the launcher stays the parent, in one mode on every kernel, and imitates what it must.
+
+## Each signal once
+
+A signal does not say to whom else it was sent. A witness in the command's process group and control group gets whatever is sent to either. The launcher holds each signal for 0.2 s, and drops it if the witness had one too. It counts, so that a group's signal does not swallow a later one to the launcher alone. The witness shows the command's words and not the launcher's, so `pkill -f` finds it exactly when it finds the command.
+
+Giving the command a group of its own was rejected again: it does nothing against systemd, and takes the terminal from the rest of a pipeline.
+
+**What is left.** A sweep that takes over 0.2 s, or that names just the launcher and the command, still doubles. One that picks processes by their executable, as `pidof` does, finds the witness and not the command, so the command gets nothing.
+
+## Job control
+
+The launcher suspends itself when the command is suspended. The witness does the reverse, by looking at `/proc` four times a second, since nothing announces a parent's suspension. It also continues the launcher if only the command is continued, or else `kill -STOP` and `kill -CONT` on a rank would leave its launcher asleep for good.
+
+A command that makes its own group, as `timeout` does, is lent the terminal. The first version then kept Ctrl-C from the rest of a pipeline, which a test showed, so the witness passes it on.
+
+## When to wait for the cluster
+
+Never waiting loses the word in any container, where the launcher's exit kills the reporter. Always waiting changes whom mpirun blames. So the launcher waits only if the cluster was answering and the word matters. A declared job's crash pages by its silence, so it is told without waiting.
+
+## What supervisors send
+
+| supervisor | a stop | source |
+|---|---|---|
+| torchrun | It passes SIGTERM, SIGINT, SIGHUP or SIGQUIT to the ranks, kills them after 30 s, and exits with 1. | `elastic/multiprocessing/api.py`, and runs |
+| mpirun 4.1 | SIGCONT, SIGTERM and SIGKILL to each rank's group. At a second Ctrl-C it exits after only the SIGCONT, and the ranks die of SIGPIPE. | `strace` |
+| srun | Ctrl-C is SIGINT and then a forced end. SIGTERM and SIGHUP become SIGKILL. | `src/srun/signals.c` |
+| systemd | SIGTERM and SIGCONT to every process of the service, and SIGKILL later. | `systemd.kill(5)` |
+| YARN | SIGTERM, and SIGKILL 250 ms later. | `YarnConfiguration` |
+| the kubelet | SIGTERM to the first process, and SIGKILL after the grace, also for a failed liveness probe. | recalled, and not checked against its source |
+
+Three endings cannot be told apart from inside. YARN's kill for memory and a failed liveness probe are the same signals as an operator's stop. A SIGTERM to `srun` is the same as the loss of the machine. A SIGTERM to torchrun's own id that every rank ignores is the same as a kill for memory.
+
+I first took mpirun's second Ctrl-C for a SIGKILL, as the tester had, and excused only that. The script still paged, and `strace` showed the SIGPIPE. Excusing every end after its SIGCONT would hide `MPI_Abort`, so the rule is that mpirun has also gone.
+
+## A job that grows
+
+Telling of torchrun's stops at once was not enough: the judge still counted three launches in a minute each as a crash loop. Taking every stopped launch for a handover would have silenced a loop of failed liveness probes. Now a launch with more workers than the last is no restart, and does not reset the count either. No loop can grow for ever, and a node that keeps leaving and returning counts once for each round.
+
+## Whose status counts
+
+"Each process by its own status" was the first idea, and is wrong twice.
+
+- When one rank is stopped, the next may fail on its closed connection. So the first rank to go decides for its launch.
+- A Python parent that crashes stops its children with SIGTERM and exits with 1, exactly as torchrun does when it is stopped. They differ in that torchrun handles SIGTERM, which `/proc` shows. A parent that handles SIGTERM and also crashes in that way still reads as a stop.

@@ -1,0 +1,39 @@
+#include "launcher/helper.hpp"
+
+#include <fcntl.h>
+#include <sys/socket.h>
+
+#include "base/standard_streams.hpp"
+
+namespace holdup::launcher {
+
+Helper Helper::start(const std::function<void(Descriptor line, Descriptor kept)>& work, int kept) {
+  const StandardStreamsReserved reserved;
+  std::array<int, 2> ends{};
+  check_call(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "make a socket");
+  Helper helper{0, Descriptor(ends[0])};
+  const Descriptor other_end(ends[1]);
+  helper.process = check_call(fork(), "start a process");
+  if (helper.process != 0) return helper;
+  try {
+    constexpr int kLine = STDERR_FILENO + 1, kKept = kLine + 1;
+    const int null = open("/dev/null", O_RDWR);
+    for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) dup2(null, stream);
+    kept = fcntl(kept < 0 ? null : kept, F_DUPFD, kKept);
+    dup2(other_end.number(), kLine);
+    dup2(kept, kKept);
+    closefrom(kKept + 1);
+    work(Descriptor(kLine), Descriptor(kKept));
+  } catch (const std::exception&) {
+    _exit(1);
+  }
+  _exit(0);
+}
+
+bool await_any(std::span<pollfd> all, std::optional<Clock::time_point> until) {
+  if (!until) return poll(all.data(), all.size(), -1) > 0;
+  const auto left = std::chrono::ceil<std::chrono::milliseconds>(std::max<Clock::duration>(*until - Clock::now(), {}));
+  return poll(all.data(), all.size(), static_cast<int>(left.count())) > 0;
+}
+
+}  // namespace holdup::launcher

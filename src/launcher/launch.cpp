@@ -1,0 +1,79 @@
+#include "launcher/launch.hpp"
+
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <csignal>
+#include <iostream>
+
+#include "base/standard_streams.hpp"
+#include "client/process/launcher_link.hpp"
+#include "client/process/notices.hpp"
+#include "launcher/stand_in.hpp"
+
+namespace holdup::launcher {
+namespace {
+
+constexpr std::chrono::seconds kReportPatience{2};
+constexpr int kCannotExecute = 126, kNotFound = 127;  // as in a shell
+
+[[noreturn]] void execute(std::vector<std::string> words) {
+  std::vector<char*> arguments(words.size() + 1);
+  std::ranges::transform(words, arguments.begin(), [](std::string& word) { return word.data(); });
+  execvp(arguments.front(), arguments.data());
+  const int error = errno;
+  std::cerr << "holdup: cannot run '" << words.front() << "': " << std::generic_category().message(error) << '\n';
+  _exit(error == ENOENT ? kNotFound : kCannotExecute);
+}
+
+void complain(const std::string& problem) {
+  if (!problem.empty()) client::Notices("the cluster may not learn how the job ended", false).tell("", problem);
+}
+
+// A shell goes on with its loop after Ctrl-C, unless the command that it was waiting for died of that.
+bool is_interrupted(const Descriptor& signals) {
+  for (signalfd_siginfo signal{}; read(signals.number(), &signal, sizeof signal) > 0;) {
+    if (signal.ssi_signo == SIGINT) return true;
+  }
+  return false;
+}
+
+int watch(pid_t command, const Descriptor& signals, const ExitReporter& reporter, std::span<char> own_words) {
+  reporter.note_start(command);
+  const int status = StandIn(command, signals, reporter, own_words).await_exit();
+  is_interrupted(signals);  // those were the command's to handle
+  complain(reporter.report(status, kReportPatience));
+  return end_like(WIFEXITED(status) && is_interrupted(signals) ? W_EXITCODE(0, SIGINT) : status);
+}
+
+}  // namespace
+
+int launch(const std::vector<std::string>& arguments, std::size_t first) {
+  if (arguments.at(first) == "--") ++first;
+  const std::vector<std::string> words(arguments.begin() + static_cast<std::ptrdiff_t>(first), arguments.end());
+  if (client::switched_on("HOLDUP_DISABLE")) execute(words);
+  std::size_t own_bytes = 0;
+  for (const std::string& word : std::span(arguments).first(first)) own_bytes += word.size() + 1;
+  sigset_t all, mask_before;
+  sigfillset(&all);
+  sigprocmask(SIG_BLOCK, &all, &mask_before);
+  const sighandler_t on_child_before = std::signal(SIGCHLD, SIG_DFL);
+  try {
+    const Descriptor signals(
+        check_call(above_standard_streams(signalfd, -1, &all, SFD_NONBLOCK | SFD_CLOEXEC), "watch signals"));
+    const ExitReporter reporter;
+    const pid_t launcher = getpid(), command = check_call(fork(), "start a process");
+    if (command != 0) return watch(command, signals, reporter, {program_invocation_name, own_bytes - 1});
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    if (getppid() != launcher) std::raise(SIGKILL);
+    setenv(client::kLauncherVariable, reporter.name().c_str(), 1);
+  } catch (const Error& error) {  // the job matters more than the word of its end
+    complain(error.what());
+  }
+  std::signal(SIGCHLD, on_child_before);
+  sigprocmask(SIG_SETMASK, &mask_before, nullptr);
+  execute(words);
+}
+
+}  // namespace holdup::launcher

@@ -1,0 +1,142 @@
+#include "launcher/witness.hpp"
+
+#include <sys/prctl.h>
+#include <sys/signalfd.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "launcher/process.hpp"
+
+namespace holdup::launcher {
+namespace {
+
+// Nothing announces that a process has changed its group, or that a parent is suspended.
+constexpr std::chrono::milliseconds kFirstLook{5}, kLookEvery{250};
+constexpr std::chrono::seconds kAnswerPatience{5};
+constexpr int kRollCall = -1, kSuspending = -2;  // from the launcher, and the first is also the answer
+
+void say(const Descriptor& line, int word) { send(line.number(), &word, sizeof word, MSG_NOSIGNAL | MSG_DONTWAIT); }
+
+class Watch {
+ public:
+  Watch(Descriptor line, pid_t launcher, pid_t command)
+      : line_(std::move(line)), launcher_(launcher), command_(command) {}
+
+  void run() {
+    sigset_t all;
+    sigfillset(&all);
+    const Descriptor signals(check_call(signalfd(-1, &all, SFD_NONBLOCK), "watch signals"));
+    for (auto pause = kFirstLook;; pause = std::min(2 * pause, kLookEvery)) {
+      std::array<pollfd, 2> both{{{line_.number(), POLLIN}, {signals.number(), POLLIN}}};
+      await_any(both, Clock::now() + pause);
+      const bool is_suspended = launcher_.is_suspended();  // before its word is read, which it sends first
+      int word = 0;
+      if (recv(line_.number(), &word, sizeof word, MSG_DONTWAIT) == 0) return;
+      const bool was_beside = follow_group();
+      for (signalfd_siginfo signal{}; read(signals.number(), &signal, sizeof signal) > 0;) {
+        if (was_beside && static_cast<pid_t>(signal.ssi_pid) != launcher_.id())
+          say(line_, static_cast<int>(signal.ssi_signo));
+        if (signal.ssi_code == SI_KERNEL) share_with_pipeline(static_cast<int>(signal.ssi_signo));
+      }
+      if (word == kRollCall) say(line_, kRollCall);
+      if (word == kSuspending) are_both_suspended_ = true;
+      if (word != 0) continue;
+      keep_in_step(is_suspended);
+      if (group_ != launchers_group_ && !is_suspended) say(line_, Witness::kApart);
+    }
+  }
+
+ private:
+  // Returns whether it was in the right group already. It cannot follow into another session.
+  bool follow_group() {
+    const pid_t group = getpgid(command_.id());
+    if (group < 0 || group == std::exchange(group_, group)) return true;
+    if (setpgid(0, group) != 0) setpgid(0, 0);
+    return false;
+  }
+
+  // While the terminal is lent, its keys miss the other processes of the shell's job.
+  void share_with_pipeline(int signal) const {
+    if ((signal == SIGINT || signal == SIGQUIT) && group_ != launchers_group_ && launchers_group_ == launcher_.id())
+      killpg(launchers_group_, signal);
+  }
+
+  void keep_in_step(bool is_launcher_suspended) {
+    if (!is_launcher_suspended) {
+      are_both_suspended_ = false;
+    } else if (!std::exchange(are_both_suspended_, true)) {
+      kill(command_.id(), SIGSTOP);
+      if (!launcher_.is_suspended()) kill(command_.id(), SIGCONT);
+    } else if (!command_.is_suspended()) {
+      kill(launcher_.id(), SIGCONT);
+    }
+  }
+
+  const Descriptor line_;
+  const Process launcher_, command_;
+  const pid_t launchers_group_ = getpgrp();
+  pid_t group_ = launchers_group_;  // the command's
+  bool are_both_suspended_ = false;
+};
+
+// So `pkill` finds the witness by the command's words, and not by the launcher's.
+void rename_self(std::span<char> own_words) {
+  constexpr std::string_view kName = "(witness)";
+  prctl(PR_SET_NAME, kName.data());
+  std::ranges::fill(own_words, ' ');
+  kName.copy(own_words.data(), own_words.size());
+}
+
+}  // namespace
+
+Witness::Witness(pid_t command, std::span<char> own_words) {
+  const pid_t launcher = getpid();
+  try {
+    helper_ = Helper::start([&](Descriptor line, Descriptor /*none*/) {
+      prctl(PR_SET_PDEATHSIG, SIGKILL);
+      rename_self(own_words);
+      Watch(std::move(line), launcher, command).run();
+    });
+  } catch (const Error&) {
+    return;  // then every signal is passed on
+  }
+}
+
+Witness::~Witness() {
+  take_sightings(false);
+  if (!helper_.line) return;
+  kill(helper_.process, SIGKILL);
+  waitpid(helper_.process, nullptr, 0);
+}
+
+std::vector<int> Witness::take_sightings(bool to_the_present) {
+  to_the_present = to_the_present && !Process(helper_.process).is_suspended();
+  const Clock::time_point until = Clock::now() + (to_the_present ? kAnswerPatience : Clock::duration{});
+  if (to_the_present) say(helper_.line, kRollCall);
+  std::vector<int> sightings;
+  for (pollfd line{descriptor(), POLLIN}; helper_.line && await_any({&line, 1}, until);) {
+    int word = 0;
+    if (recv(descriptor(), &word, sizeof word, 0) <= 0) {
+      helper_.line = Descriptor();
+    } else if (word != kRollCall) {
+      sightings.push_back(word);
+    } else if (to_the_present) {
+      break;
+    }
+  }
+  return sightings;
+}
+
+bool Witness::expect_suspension() const {
+  say(helper_.line, kSuspending);
+  return helper_.line && Process(getpid()).is_visible();
+}
+
+void Witness::resume() const {
+  if (helper_.line) kill(helper_.process, SIGCONT);
+}
+
+}  // namespace holdup::launcher

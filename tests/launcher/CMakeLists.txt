@@ -1,0 +1,1 @@
+holdup_test(launcher holdup_launcher)
