@@ -44,8 +44,10 @@ bool has_its_holders(const cluster::LedgerState& ledger, const JobRecord& job, c
   });
 }
 
-// A span reaches one window past that in which it was planned.
-bool was_planned_late(const wire::Span& span, WindowId window) { return window + 1 < span.last; }
+// Whether an outage began before the next window could be sealed, or a restore has lost its time.
+bool was_cluster_away(const cluster::LedgerState& ledger, const JobRecord& job, const wire::Span& span) {
+  return job.next <= ledger.restored_through || !has_its_holders(ledger, job, span) || ledger.was_away_at(job.next);
+}
 
 // Takes a step that reads the window's statements, and gives nothing once that is given up. It has all its data, so a
 // failure is tried again at once.
@@ -128,7 +130,7 @@ wire::Task<> Sealer::attempt(Record record, StepLog& steps) {
   steps.begin("committing");
   const Attendance attendance = co_await call_roll(span, *fenced);
   if (!is_current(record)) co_return;
-  ledger::Transaction transaction = decide(*fenced, attendance);
+  ledger::Transaction transaction = decide(*span, *fenced, attendance);
   const bool seals = transaction.writes.back().key == cluster::keys::manifest(name_, record->next);
   const bool committed = co_await context_.mirror.commit(std::move(transaction));
   if (committed && seals) ++context_.counters.windows_sealed;
@@ -172,7 +174,7 @@ wire::Task<Attendance> Sealer::call_roll(cluster::Ref<wire::Span> span, const Fe
                       .deliverable = has_its_holders(ledger, *record, *span),
                       .given_up = fenced.given_up,
                       .polled = awaited_.elastic,
-                      .belated = was_planned_late(*span, record->next)};
+                      .belated = ledger.was_planned_late(record->next)};
   const bool is_large = std::max(window.segments.size(), job()->table->current().lives.size()) >= kLargeJobWorkers;
   auto call = [table = job()->table, window = std::move(window), &crashes = context_.crashes, stream = record->stream] {
     auto attendance = unless_given_up(crashes, stream, window.window, [&] { return take_attendance(*table, window); });
@@ -184,7 +186,7 @@ wire::Task<Attendance> Sealer::call_roll(cluster::Ref<wire::Span> span, const Fe
   co_return co_await wire::offload(context_.loop, wire::Lane::analysis, std::move(call));
 }
 
-ledger::Transaction Sealer::decide(const Fenced& fenced, const Attendance& attendance) const {
+ledger::Transaction Sealer::decide(const wire::Span& span, const Fenced& fenced, const Attendance& attendance) const {
   const cluster::LedgerState& ledger = context_.ledger();
   const cluster::Job& known = *job();
   JobRecord record = *known.record;
@@ -207,6 +209,7 @@ ledger::Transaction Sealer::decide(const Fenced& fenced, const Attendance& atten
     manifest.previous = known.record->sealed;
     manifest.table = cluster::copy_table(known, window, attendance.table);
     manifest.spec.given_up = fenced.given_up;
+    manifest.spec.cluster_away = was_cluster_away(ledger, *known.record, span);
     manifest.spec.ordered_objectives = known.ordered_objectives;
     cluster::take_acceptance(known, manifest.spec, transaction);
     transaction.writes.push_back({cluster::keys::manifest(name_, window), pack(manifest)});

@@ -33,7 +33,7 @@ class Sealer {
   // Peers that stood in during a long wait all see it end at once. They give the first in line its head start.
   bool leaves_to_another(const cluster::JobRecord& record);
   wire::Task<Attendance> call_roll(cluster::Ref<wire::Span> span, const Fenced& fenced) const;
-  ledger::Transaction decide(const Fenced& fenced, const Attendance& attendance) const;
+  ledger::Transaction decide(const wire::Span& span, const Fenced& fenced, const Attendance& attendance) const;
 
   cluster::Context& context_;
   std::string name_;

@@ -142,6 +142,20 @@ Ref<wire::Span> LedgerState::span_of(WindowId window) const {
   return span && span->first <= window ? span : nullptr;
 }
 
+// A span reaches one window past that in which it was planned.
+bool LedgerState::was_planned_late(WindowId window) const {
+  const Ref<wire::Span> span = span_from(window);
+  return span && window + 1 < span->last;
+}
+
+bool LedgerState::was_away_at(WindowId window) const {
+  constexpr WindowId kMostUnsealed = 3;  // of those that have spans, while nothing is late
+  for (WindowId later = window; later <= window + kMostUnsealed; ++later) {
+    if (was_planned_late(later)) return true;
+  }
+  return false;
+}
+
 bool LedgerState::occupied(const wire::Seat& seat) const {
   const auto found = peers.find(seat.peer);
   return found != peers.end() && found->second->boot == seat.boot && found->second->duty != Duty::removed;

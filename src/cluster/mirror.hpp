@@ -77,6 +77,10 @@ struct LedgerState {
   // The first span that ends at or after the window.
   Ref<wire::Span> span_from(WindowId window) const;
   WindowId spans_end() const { return spans.empty() ? 0 : spans.rbegin()->second->last; }
+  // Whether the window had closed before it got a span, or never had one.
+  bool was_planned_late(WindowId window) const;
+  // Whether that is so of this window or of the next few. Those that were planned before an outage do not show it.
+  bool was_away_at(WindowId window) const;
   // Whether this is the latest boot of a peer that has not been removed. Once that ends, it never holds again.
   bool occupied(const wire::Seat& seat) const;
   bool gave_up(const wire::Address& peer, WindowId window) const;

@@ -10,7 +10,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(WindowSpec, job, generation, wor
                                                 unanalysed, refused, ended, silent, missed, stated, missed_from,
                                                 expired, refused_events, terminated, accepted, handed_over, version,
                                                 shed, shed_workers, replaced, vanished, settings, ordered_objectives,
-                                                fate, down_reason)
+                                                fate, down_reason, cluster_away)
 }  // namespace holdup::analysis
 
 namespace holdup::traces {

@@ -23,5 +23,19 @@ TEST_P(PowerCutsInTurn, HoldNoReportUpForLong) {
 
 INSTANTIATE_TEST_SUITE_P(, PowerCutsInTurn, testing::Values(15, 19, 24, 30));
 
+TEST_F(Pair, ReportsSayWhichSilenceAnOutageMayHaveCaused) {
+  at(2.3);
+  pause_peers();
+  at(5);
+  kill(other);
+  at(12.5);
+  resume_peers();
+  for (int window = 0; window < 16; ++window) {
+    const bool tells = report(window).published.report().find(R"("cluster_away":true)") != std::string::npos;
+    EXPECT_EQ(tells, window >= 2 && window < 12) << window;
+  }
+  EXPECT_EQ(amiss_through(15), "2-15: 1 silent");
+}
+
 }  // namespace
 }  // namespace holdup::peer

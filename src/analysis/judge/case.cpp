@@ -198,6 +198,19 @@ bool Case::is_blind() const {
          (std::ranges::any_of(members, marks) && std::ranges::none_of(seen.ids(), marks_in_sight));
 }
 
+bool Case::is_silenced_by_cluster() const {
+  const Case& all = job();
+  return seen.spec.cluster_away && std::ranges::any_of(all.seen.ids(), [&](WorkerId id) {
+           return all.members[id].absence == Member::Absence::silent && all.seen.is_among(seen.spec.silent, id) &&
+                  all.before.members[id].silent_slices == 0;
+         });
+}
+
+bool Case::lacks_through_cluster() const {
+  return is_silenced_by_cluster() ||
+         (seen.spec.cluster_away && std::ranges::count(job().members, Member::Absence::dropped, &Member::absence) > 0);
+}
+
 Evidence compare(std::string measure, std::int64_t value, std::int64_t typical, std::span<const std::int64_t> sorted,
                  std::int64_t unit, std::size_t own) {
   Evidence evidence{.measure = std::move(measure), .value = value / unit, .typical = typical / unit};

@@ -68,6 +68,10 @@ struct Case {
   // Whether so much is lacking that a window without a finding is no all-clear: half of the workers or of the path,
   // all the outputs, or any slice of every worker.
   bool is_blind() const;
+  // Whether a worker has fallen silent while the cluster was away. It may have run on, or ended, or failed.
+  bool is_silenced_by_cluster() const;
+  // That, or events were dropped meanwhile. Such a window says nothing of whether the job is harmed.
+  bool lacks_through_cluster() const;
   // Whether nothing is seen to run, while all that put out results say that they lose events. An adapter does so for
   // work that it cannot record, so the job need not have stopped.
   bool has_lost_sight() const;

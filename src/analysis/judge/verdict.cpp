@@ -230,14 +230,14 @@ Verdict judge_events(const Case& now) {
 }  // namespace
 
 Verdict reach_verdict(const Case& now) {
-  Verdict verdict = is_idle(now) ? find_idle(now) : judge_events(now);
+  Verdict verdict = now.is_silenced_by_cluster() ? abstain(now) : is_idle(now) ? find_idle(now) : judge_events(now);
   heed_manager(now, verdict);
   return verdict;
 }
 
 Verdict abstain(const Case& now) {
   Verdict verdict{.abstained = true};
-  if (now.seen.spec.unanalysed != Unanalysed::no) {
+  if (now.seen.spec.unanalysed != Unanalysed::no || now.is_silenced_by_cluster()) {
     verdict.next = now.before;
     lose_sight(verdict.next);
   }

@@ -33,7 +33,8 @@ struct Scene {
 
 // holdup has seen nothing of the job that it can go by, through no fault of the job's.
 bool is_own_gap(const Case& now) {
-  return now.seen.spec.unanalysed != Unanalysed::no || now.seen.spec.fate == Fate::excused;
+  return now.seen.spec.unanalysed != Unanalysed::no || now.seen.spec.fate == Fate::excused ||
+         now.lacks_through_cluster();
 }
 
 // The seal says so, or each worker has ended, was told to stop, or was lost from an elastic job that carried on.

@@ -212,6 +212,10 @@ Words describe_calm(const Case& now, const Verdict& verdict) {
       "Restart nothing on this evidence. Give holdup more peers, or record fewer events.";
   if (now.seen.spec.unanalysed == Unanalysed::overload)
     return {"holdup is overloaded, and passed over this window. Its events are only counted.", kOverloadAdvice};
+  if (now.is_silenced_by_cluster()) {
+    return {fmt::format("holdup itself was away, and lacks this second's events from {}.", describe_missing(now)),
+            "Restart nothing on this evidence. Later reports will tell how the job is."};
+  }
   if (verdict.abstained) {
     return {"holdup could not judge this window, through a fault of its own. The path is as measured.",
             "Restart nothing on this evidence. Export the window, and send it with a bug report."};

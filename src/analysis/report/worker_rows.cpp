@@ -136,6 +136,7 @@ void write_gaps(const Case& now, JsonWriter& json) {
   json.number_if_any("missed_from", spec.missed_from);
   json.numbers_if_any("expired", spec.expired);
   json.flag("given_up", spec.given_up);
+  json.flag("cluster_away", now.lacks_through_cluster());
   json.flag("vanished", spec.vanished);
   if (spec.fate != Fate::none) json.string("fate", kFateNames.at(static_cast<std::size_t>(spec.fate)));
   json.number_if_any("shed_ms", spec.shed * kSliceLength / kMillisecond);

@@ -36,7 +36,8 @@ void call_roll(const Observation& seen, WorkerId id, Member& member) {
     member.reborn |= slice.born && slice.opened_unborn && has_lived && !member.left_over;
     member.left_over &= !slice.born;
     cut_off = slice.cut_off || (cut_off && slice.events == 0);
-    member.silent_slices = lacking && !slice.born ? std::min(member.silent_slices, kMostSlices) + 1 : 0;
+    const bool is_own_silence = lacking && !slice.born && (member.silent_slices > 0 || !spec.cluster_away);
+    member.silent_slices = is_own_silence ? std::min(member.silent_slices, kMostSlices) + 1 : 0;
     member.heard_in_silence = member.silent_slices > 0 &&
                               (member.heard_in_silence || (member.silent_slices > kSlicesPerWindow && slice.heard > 0));
     if (slice.dropped && (!cut_off || slice.lost_events > 0)) member.absence = Member::Absence::dropped;

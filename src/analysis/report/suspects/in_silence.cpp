@@ -22,7 +22,7 @@ Nanos silence_of(const Case& now, WorkerId id) {
 // A process that the job does without, or that others still receive from, may only have lost its telemetry. It is
 // listed, but behind anything that is known to cost time.
 void add_silences(const Case& now, const std::map<std::string, ProcessRows>& processes, PlaceChanges& changes) {
-  if (now.seen.spec.vanished) return;
+  if (now.seen.spec.vanished || now.is_silenced_by_cluster()) return;
   for (const auto& [name, rows] : processes) {
     Nanos silence = kMaxAmount, unheard = kMaxAmount;
     for (const WorkerId id : rows.workers) {
