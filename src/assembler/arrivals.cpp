@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "assembler/vouching.hpp"
+#include "cluster/seats.hpp"
 #include "segment/envelope.hpp"
 
 namespace holdup::assembler {
@@ -23,18 +24,22 @@ class SliceNews {
             const wire::Holders& holders, const Polled& replies)
       : holders_(holders.size()), quorum_(span.quorum()) {
     for (const wire::Seat& seat : holders) {
-      if (std::ranges::count(job.vacant, seat) > 0) {
+      if (job.is_vacant(seat)) {
         graces_.push_back(kGrace);
+        ++unbroken_;
         continue;
       }
       const auto found = replies.find(seat.peer);
-      if (found == replies.end()) {
+      if (found == replies.end() || !ledger.is_latest({seat.peer, found->second.boot})) {
         if (!ledger.gave_up(seat.peer, window_of(slice))) unanswered_.push_back(seat.peer);
         continue;
       }
       const cluster::Poll::Reply& reply = found->second;
       quiet_for_ = std::min(quiet_for_, reply.quiet_for);
-      if (reply.boot == seat.boot && reply.accepting) graces_.push_back(reply.grace_used);
+      const bool is_first = reply.boot == job.first_boot(seat);
+      if (!reply.accepting || (!is_first && occupant(ledger, job, seat, window_of(slice)) == 0)) continue;
+      graces_.push_back(reply.grace_used);
+      unbroken_ += is_first ? 1 : 0;
     }
     std::ranges::sort(graces_, std::greater());
   }
@@ -49,11 +54,12 @@ class SliceNews {
   // How many of the holders that answered must have a statement before it is no longer waited for.
   int copies_awaited() const {
     const bool lingered = unanswered_.size() < quorum_ && quiet_for_ >= kLinger;
-    return static_cast<int>(quorum_ - (lingered ? std::min(holders_ - graces_.size(), quorum_ - 1) : 0));
+    return static_cast<int>(quorum_ - (lingered ? std::min(holders_ - unbroken_, quorum_ - 1) : 0));
   }
 
  private:
   std::size_t holders_, quorum_;
+  std::size_t unbroken_ = 0;  // of those with a grace: they cannot have lost a statement in a restart
   std::vector<wire::Address> unanswered_;
   std::vector<Nanos> graces_;  // of the holders that take segments or are vacant, longest first
   Nanos quiet_for_ = kLinger;
@@ -172,7 +178,7 @@ Awaited awaited(const cluster::LedgerState& ledger, const cluster::JobRecord& jo
     return {.elastic = merge_turnouts(replies)};
   }
 
-  const auto is_vacant = [&](const wire::Seat& seat) { return std::ranges::count(job.vacant, seat) > 0; };
+  const auto is_vacant = [&](const wire::Seat& seat) { return job.is_vacant(seat); };
   Awaited result{.grace_used = std::ranges::any_of(span.seats, is_vacant) ? 0 : kGrace};
   const SliceId stated_in = segment::envelope_slice(job.next);
   const SliceNews of_statements(ledger, job, span, stated_in, span.holders(job.stream, stated_in), replies);

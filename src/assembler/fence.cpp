@@ -31,6 +31,13 @@ bool hides_last_copy(const cluster::ListSegments::Reply& holder, StreamId stream
   });
 }
 
+// Null unless the peer's latest boot has answered, as another might still take segments.
+const cluster::ListSegments::Reply* answer_of(const wire::Address& peer, const Replies& replies,
+                                              const cluster::LedgerState& ledger) {
+  const auto found = replies.find(peer);
+  return found != replies.end() && ledger.is_latest({peer, found->second.boot}) ? &found->second : nullptr;
+}
+
 Ballot ballot(const cluster::Context& context, const cluster::JobRecord& job, const wire::Span& span,
               const FencedPart& part, const Replies& replies) {
   const WindowId window = window_of(part.slice);
@@ -42,14 +49,13 @@ Ballot ballot(const cluster::Context& context, const cluster::JobRecord& job, co
   };
   Ballot result{static_cast<int>(part.holders.size()), span.quorum()};
   for (const wire::Seat& seat : part.holders) {
-    const auto found = replies.find(seat.peer);
-    const bool answered = found != replies.end();
+    const cluster::ListSegments::Reply* answer = answer_of(seat.peer, replies, context.ledger());
     // What it took during this boot is all in view, whatever it cannot read of earlier ones.
-    const bool votes = answered && found->second.boot == seat.boot && found->second.intact[place];
-    if (votes || std::ranges::count(job.vacant, seat) > 0) {
+    const bool votes = answer != nullptr && answer->boot == job.first_boot(seat) && answer->intact[place];
+    if (votes || job.is_vacant(seat)) {
       ++result.answers;
       ++result.votes;
-    } else if (answered && (!found->second.blind[place] || excuse(found->second))) {
+    } else if (answer != nullptr && (!answer->blind[place] || excuse(*answer))) {
       ++result.answers;
     } else if (context.ledger().gave_up(seat.peer, window)) {
       ++result.given_up;
@@ -119,7 +125,8 @@ wire::Task<std::optional<Fenced>> fence(cluster::Context& context, cluster::Ref<
       co_await cluster::canvass<cluster::ListSegments>(context, holders, request, kFenceTimeout, decided, &slowest);
   if (!decided(replies)) {
     std::erase_if(holders, [&](const wire::Address& peer) {
-      return replies.contains(peer) && std::ranges::count(replies.at(peer).blind, true) == 0;
+      const cluster::ListSegments::Reply* answer = answer_of(peer, replies, context.ledger());
+      return answer != nullptr && std::ranges::count(answer->blind, true) == 0;
     });
     awaited = std::move(holders);
     co_return std::nullopt;
@@ -129,7 +136,7 @@ wire::Task<std::optional<Fenced>> fence(cluster::Context& context, cluster::Ref<
   steps.begin("copying");
   auto statements = statements_in(replies);
   if (!statements) co_return std::nullopt;
-  Fenced fenced{.statements = std::move(*statements)};
+  Fenced fenced{.statements = std::move(*statements), .boots_revision = context.ledger().boots_revision};
   std::vector<wire::Task<bool>> copies;  // side by side: after a holder's death they are most of the window
   std::array<std::map<wire::Shard, Stock>, kSlicesPerWindow> lacking;
   const cluster::Redundancy redundancy(context.ledger());

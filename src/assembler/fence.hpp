@@ -15,14 +15,16 @@ struct Fenced {
   std::array<Stock, kSlicesPerWindow> slices;
   bool given_up = false;                    // unless this is set: it rests on an operator's word
   std::vector<wire::Statement> statements;  // likewise. They need no second copy, as the seal is all that reads them
+  ledger::Revision boots_revision = 0;      // all this holds only until another boot enrols
 };
 
 // Fences a window's holders, and gets enough copies of what they list: the assembler's half of promise 1.
 //
-// Each shard of each slice needs a quorum of votes. A holder votes if it is still the boot that the span names and has
+// Each shard of each slice needs a quorum of votes. A holder votes if it is still the first boot in its seat and has
 // lost nothing since, so the voters include one of those that acknowledged each segment. Failing that, answers from all
-// holders will do, whatever their boots, since fewer disks than a quorum have been lost. A time-out is never an answer.
-// A seat that was vacant before the generation began has acknowledged nothing, and so votes without being asked.
+// holders will do, though they have restarted, since fewer disks than a quorum have been lost. A time-out is never an
+// answer. A seat that was vacant before the generation began has acknowledged nothing, and so votes without being
+// asked.
 //
 // Returns nothing if it has to be tried again, and then names the holders that did not answer in `awaited`.
 wire::Task<std::optional<Fenced>> fence(cluster::Context& context, cluster::Ref<cluster::JobRecord> job,

@@ -4,6 +4,7 @@
 
 #include "assembler/attendance.hpp"
 #include "assembler/planner.hpp"
+#include "cluster/seats.hpp"
 
 namespace holdup::assembler {
 namespace {
@@ -14,14 +15,24 @@ WindowId first_wanted(const wire::Statement& hello, WindowId now, const JobRecor
   return std::max({hello.window, now - Planner::kReachBackWindows, record.decided + 1, record.earliest});
 }
 
-std::vector<wire::Seat> vacant_seats(const cluster::LedgerState& ledger, WindowId from) {
-  std::vector<wire::Seat> vacant;
+// Those of the spans from that window on which the boots that they name have left.
+std::vector<wire::Seat> left_seats(const cluster::LedgerState& ledger, WindowId from) {
+  std::vector<wire::Seat> left;
   for (auto span = ledger.span_from(from); span; span = ledger.span_from(span->last + 1)) {
     for (const wire::Seat& seat : span->seats) {
-      if (!ledger.occupied(seat) && std::ranges::count(vacant, seat) == 0) vacant.push_back(seat);
+      if (!ledger.occupied(seat) && std::ranges::count(left, seat) == 0) left.push_back(seat);
     }
   }
-  return vacant;
+  return left;
+}
+
+// For a seat that has been left, and has none of the job's segments.
+void pass_on(const cluster::LedgerState& ledger, const wire::Seat& seat, JobRecord& record) {
+  if (const std::uint64_t heir = occupant(ledger, record, seat, record.first); heir != 0) {
+    record.heirs.emplace(seat.boot, heir);
+  } else {
+    record.vacant.push_back(seat);
+  }
 }
 
 // Touching `plan` fails any trimming of spans that was decided without these windows in view.
@@ -36,7 +47,9 @@ ledger::Transaction reopen(const cluster::LedgerState& ledger, const std::string
   record.first = record.next = first;
   record.last = JobRecord::kOpen;
   record.opened = now;
-  record.vacant = vacant_seats(ledger, first);
+  record.vacant.clear();
+  record.heirs.clear();
+  for (const wire::Seat& seat : left_seats(ledger, first)) pass_on(ledger, seat, record);
   table.reopened = true;
   table.empty_windows = kLeaseWindows;  // its old losses call for no more reports
   return touching_plan(job.change(name, record, table));
@@ -76,11 +89,11 @@ ledger::Transaction open_job(const cluster::LedgerState& ledger, const std::stri
   }
   if (!record.may_reach_back() || first >= record.first) return {};
   // A seat in the windows that it has had all along may have taken segments before it was left.
-  const std::vector<wire::Seat> used = vacant_seats(ledger, record.first);
-  for (const wire::Seat& seat : vacant_seats(ledger, first)) {
-    if (std::ranges::count(used, seat) == 0) record.vacant.push_back(seat);
-  }
+  const std::vector<wire::Seat> used = left_seats(ledger, record.first);
   record.first = record.next = first;
+  for (const wire::Seat& seat : left_seats(ledger, first)) {
+    if (std::ranges::count(used, seat) == 0) pass_on(ledger, seat, record);
+  }
   return touching_plan(job.change(name, record, *job.table));
 }
 

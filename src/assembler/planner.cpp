@@ -8,7 +8,7 @@
 namespace holdup::assembler {
 namespace {
 
-// Each window named in advance is one that a restarted peer cannot take, so stay just far enough ahead to hide an
+// Each window named in advance is one in which a restarted peer has no vote, so stay just far enough ahead to hide an
 // election in the ledger.
 constexpr Nanos kLead = kSecond;
 constexpr Nanos kNextPlannerAfter = 300 * kMillisecond;

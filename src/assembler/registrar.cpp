@@ -11,6 +11,7 @@
 #include "base/limits.hpp"
 #include "cluster/canvass.hpp"
 #include "cluster/keepers.hpp"
+#include "cluster/seats.hpp"
 #include "cluster/statements.hpp"
 #include "segment/envelope.hpp"
 #include "segment/names.hpp"
@@ -220,10 +221,12 @@ std::optional<wire::Statement> Registrar::within_reach(const Filing& filing, Str
   const cluster::LedgerState& ledger = context_.ledger();
   const auto responsive = [this](const wire::Address& peer) { return context_.roll.responsive(peer); };
   const auto live = [this](const wire::Address& peer) { return context_.roll.health(peer).has_value(); };
-  // A seat that was left before the job opens is vacant, and votes.
+  // A seat that was left for good before the job opens is vacant, and votes.
   const auto has_quorums = [&](WindowId window, const auto& is_there) {
     const cluster::Ref<wire::Span> span = ledger.span_of(window);
-    const auto votes = [&](const wire::Seat& seat) { return !ledger.occupied(seat) || is_there(seat.peer); };
+    const auto votes = [&](const wire::Seat& seat) {
+      return cluster::occupant(ledger, {}, seat, window) == 0 || is_there(seat.peer);
+    };
     const auto has_quorum = [&](const wire::Span::Part& part) {
       return std::ranges::count_if(part.holders, votes) >= span->quorum();
     };
@@ -289,9 +292,10 @@ wire::Task<wire::Hello::Reply> Registrar::file(const Filing& filing) {
 
 wire::Task<PutStatus> Registrar::put(const Filing& filing, StreamId stream, cluster::Ref<wire::Span> span,
                                      WindowId window) {
+  const cluster::Ref<cluster::JobRecord> record = context_.ledger().job(filing.job)->record;
   std::set<wire::Address> peers;
   for (const wire::Seat& seat : span->holders(stream, segment::envelope_slice(window))) {
-    if (context_.ledger().occupied(seat)) peers.insert(seat.peer);
+    if (occupant(context_.ledger(), *record, seat, window) != 0) peers.insert(seat.peer);
   }
   if (std::ssize(peers) < span->quorum()) co_return PutStatus::sealed;
   const auto count = [](const cluster::Replies<wire::Put>& replies, PutStatus status) {

@@ -10,6 +10,7 @@
 #include "base/limits.hpp"
 #include "cluster/acceptance.hpp"
 #include "cluster/inability.hpp"
+#include "cluster/seats.hpp"
 #include "cluster/table_copy.hpp"
 
 namespace holdup::assembler {
@@ -36,17 +37,26 @@ std::ptrdiff_t unpublished(const cluster::Job& job) {
   return std::distance(job.manifests.upper_bound(job.head), job.manifests.end());
 }
 
-// Whether every slice of the next window has enough holders left for a source to deliver to.
-bool has_its_holders(const cluster::LedgerState& ledger, const JobRecord& job, const wire::Span& span) {
-  const auto occupied = [&](const wire::Seat& seat) { return ledger.occupied(seat); };
+// Whether every slice of the next window has a quorum of such seats.
+bool has_quorums(const JobRecord& job, const wire::Span& span, const std::function<bool(const wire::Seat&)>& counts) {
   return std::ranges::all_of(span.parts_of(job.stream, job.next), [&](const wire::Span::Part& part) {
-    return std::ranges::count_if(part.holders, occupied) >= span.quorum();
+    return std::ranges::count_if(part.holders, counts) >= span.quorum();
   });
+}
+
+// Whether a source could still deliver the next window.
+bool has_its_holders(const cluster::LedgerState& ledger, const JobRecord& job, const wire::Span& span) {
+  return has_quorums(job, span, [&](const wire::Seat& seat) { return occupant(ledger, job, seat, job.next) != 0; });
+}
+
+// Whether so many of its holders have restarted or left that, for a time, no source could.
+bool was_interrupted(const cluster::LedgerState& ledger, const JobRecord& job, const wire::Span& span) {
+  return !has_quorums(job, span, [&](const wire::Seat& seat) { return ledger.occupied(seat); });
 }
 
 // Whether an outage began before the next window could be sealed, or a restore has lost its time.
 bool was_cluster_away(const cluster::LedgerState& ledger, const JobRecord& job, const wire::Span& span) {
-  return job.next <= ledger.restored_through || !has_its_holders(ledger, job, span) || ledger.was_away_at(job.next);
+  return job.next <= ledger.restored_through || was_interrupted(ledger, job, span) || ledger.was_away_at(job.next);
 }
 
 // Takes a step that reads the window's statements, and gives nothing once that is given up. It has all its data, so a
@@ -174,7 +184,7 @@ wire::Task<Attendance> Sealer::call_roll(cluster::Ref<wire::Span> span, const Fe
                       .deliverable = has_its_holders(ledger, *record, *span),
                       .given_up = fenced.given_up,
                       .polled = awaited_.elastic,
-                      .belated = ledger.was_planned_late(record->next)};
+                      .belated = ledger.was_planned_late(record->next) || was_interrupted(ledger, *record, *span)};
   const bool is_large = std::max(window.segments.size(), job()->table->current().lives.size()) >= kLargeJobWorkers;
   auto call = [table = job()->table, window = std::move(window), &crashes = context_.crashes, stream = record->stream] {
     auto attendance = unless_given_up(crashes, stream, window.window, [&] { return take_attendance(*table, window); });
@@ -200,6 +210,7 @@ ledger::Transaction Sealer::decide(const wire::Span& span, const Fenced& fenced,
   if (!attendance.over) record.last = JobRecord::kOpen;
 
   ledger::Transaction transaction = known.change(name_, record, attendance.table);
+  transaction.conditions.push_back({cluster::keys::kBoots, fenced.boots_revision});
   if (ends) transaction.conditions.push_back({cluster::keys::kPlan, ledger.plan_revision});
   if (reported) {
     const auto before = known.manifests.find(window - 1);

@@ -57,9 +57,12 @@ void apply_write(LedgerState& state, Mirror::Change& change, const ledger::Write
   change.beyond_jobs |= kind != "job" && kind != "sources" && kind != "head" && kind != "manifest" && kind != "report";
   if (kind == keys::kFormat) {
     state.format = unpack<int>(write.value.value());
+    state.format_revision = write.revision;
     if (state.format > kFormat) throw Error(fmt::format("its format {} is newer than {}", state.format, kFormat));
   } else if (kind == keys::kPlan) {
     state.plan_revision = write.revision;
+  } else if (kind == keys::kBoots) {
+    state.boots_revision = write.revision;
   } else if (kind == keys::kExpired) {
     state.expired = unpack<WindowId>(write.value.value());
     state.expired_revision = write.revision;
@@ -156,9 +159,13 @@ bool LedgerState::was_away_at(WindowId window) const {
   return false;
 }
 
-bool LedgerState::occupied(const wire::Seat& seat) const {
+bool LedgerState::is_latest(const wire::Seat& seat) const {
   const auto found = peers.find(seat.peer);
-  return found != peers.end() && found->second->boot == seat.boot && found->second->duty != Duty::removed;
+  return found != peers.end() && found->second->boot == seat.boot;
+}
+
+bool LedgerState::occupied(const wire::Seat& seat) const {
+  return is_latest(seat) && peers.at(seat.peer)->duty != Duty::removed;
 }
 
 bool LedgerState::gave_up(const wire::Address& peer, WindowId window) const {

@@ -55,7 +55,7 @@ struct Job {
 // The whole ledger as of one revision.
 struct LedgerState {
   ledger::Revision revision = 0;
-  ledger::Revision plan_revision = 0;
+  ledger::Revision plan_revision = 0, boots_revision = 0, format_revision = 0;
   int format = 0;
   WindowId expired = 0;
   ledger::Revision expired_revision = 0;   // at which a job was last forgotten
@@ -81,7 +81,9 @@ struct LedgerState {
   bool was_planned_late(WindowId window) const;
   // Whether that is so of this window or of the next few. Those that were planned before an outage do not show it.
   bool was_away_at(WindowId window) const;
-  // Whether this is the latest boot of a peer that has not been removed. Once that ends, it never holds again.
+  // Whether this boot has enrolled, and no later one of its peer has.
+  bool is_latest(const wire::Seat& seat) const;
+  // And the peer has not been removed. Once that ends, it never holds again.
   bool occupied(const wire::Seat& seat) const;
   bool gave_up(const wire::Address& peer, WindowId window) const;
 };

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/limits.hpp"
+#include "cluster/seats.hpp"
 #include "cluster/statements.hpp"
 #include "segment/envelope.hpp"
 #include "segment/names.hpp"
@@ -89,9 +90,12 @@ PutStatus Admission::status_of(StreamId id, SliceId slice, WorkerId worker) {
   if (span->first > window) return PutStatus::sealed;
   // The source may have read that the job now begins earlier.
   if (window < job.next) return job.may_reach_back() ? PutStatus::retry : PutStatus::sealed;
-  const bool seated = span->is_holder(context_.self, id, slice, span->shard_of(id, worker)) &&
-                      context_.ledger().occupied(context_.self);
-  return seated && context_.roll.own_health().accepting ? PutStatus::stored : PutStatus::absent;
+  const wire::Seat& self = context_.self;
+  const wire::Seat* seat = span->seat_of(self.peer, id, slice, span->shard_of(id, worker));
+  if (seat == nullptr || !context_.roll.own_health().accepting) return PutStatus::absent;
+  const bool must_wait = !context_.ledger().is_latest(self) || cluster::may_have_unseen_seals(context_.ledger(), *span);
+  if (*seat != self && must_wait) return PutStatus::retry;
+  return cluster::occupant(context_.ledger(), job, *seat, window) == self.boot ? PutStatus::stored : PutStatus::absent;
 }
 
 PutStatus Admission::admit_segment(const wire::Put& request, const Committer::Item& item, Batch& batch) {

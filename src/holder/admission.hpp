@@ -1,5 +1,5 @@
 // Answers a Put. A segment or statement is `stored` only if it was synced before any fence of its window, by the boot
-// that its span names, in a window that the job's record has yet to decide.
+// that holds its seat (cluster/seats.hpp), in a window that the job's record has yet to decide.
 //
 // Segments must fit in the job's share of the store. Statements are small, and are what lets a report say that segments
 // found no room, so they are taken beyond that share.

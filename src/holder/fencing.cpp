@@ -12,28 +12,6 @@ Fencing::Fencing(cluster::Context& context, store::SegmentStore& store, Committe
   context.router.on<cluster::ListSegments>([this](cluster::ListSegments request) { return list(request); });
 }
 
-// The store says which there are. Only those of an earlier boot have to be read from its disk.
-wire::Task<std::vector<Blob>> Fencing::envelopes_of(StreamId id, WindowId window) {
-  const SliceId slice = segment::envelope_slice(window);
-  const auto& windows = streams_[id].windows;
-  const auto open = windows.find(window);
-  std::vector<Blob> envelopes;
-  std::vector<segment::Key> unread;
-  for (const segment::Header& header : store_.list(id, slice).headers) {
-    if (!segment::is_envelope(header.key)) continue;
-    if (open != windows.end() && open->second.filed.envelopes.contains(header.key)) {
-      envelopes.push_back(open->second.filed.envelopes.at(header.key));
-    } else {
-      unread.push_back(header.key);
-    }
-  }
-  if (unread.empty()) co_return envelopes;
-  const auto read = [&store = store_, id, slice, unread] { return store.read(id, slice, unread); };
-  const std::vector<Blob> rest = co_await wire::offload(context_.loop, wire::Lane::disk, read, id);
-  envelopes.insert(envelopes.end(), rest.begin(), rest.end());
-  co_return envelopes;
-}
-
 wire::Task<cluster::ListSegments::Reply> Fencing::list(cluster::ListSegments request) {
   if (is_ahead_() || (request.fence && context_.ledger().revision == 0))
     throw Error("this peer may have reports that the ledger lacks");
@@ -44,8 +22,12 @@ wire::Task<cluster::ListSegments::Reply> Fencing::list(cluster::ListSegments req
     stream.fenced_before = std::max(stream.fenced_before, end);
     stream.fenced_at = std::max(stream.fenced_at, request.revision);
     co_await committer_.settle(request.stream, end);
-    reply.blobs = co_await envelopes_of(request.stream, request.window);
-  } else if (const OpenStream* stream = streams_.find(request.stream); stream && request.statements_from != 0) {
+    reply.blobs = co_await streams_.envelopes_of(request.stream, request.window);
+  } else if (request.statements_from != 0) {
+    co_await streams_.recall(request.stream, request.statements_from, request.window);
+  }
+  if (const OpenStream* stream = streams_.find(request.stream);
+      stream && !request.fence && request.statements_from != 0) {
     for (const auto& [window, open] : stream->windows) {
       if (window < request.statements_from || window > request.window) continue;
       if (window < request.watermarks_from) {

@@ -15,7 +15,6 @@ class Fencing {
 
  private:
   wire::Task<cluster::ListSegments::Reply> list(cluster::ListSegments request);
-  wire::Task<std::vector<Blob>> envelopes_of(StreamId id, WindowId window);
 
   cluster::Context& context_;
   store::SegmentStore& store_;

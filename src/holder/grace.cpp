@@ -46,6 +46,7 @@ Grace::Grace(cluster::Context& context, store::SegmentStore& store, Committer& c
 
 wire::Task<cluster::Poll::Reply> Grace::poll(cluster::Poll request) {
   cluster::Poll::Reply reply{.boot = context_.self.boot, .accepting = context_.roll.own_health().accepting};
+  co_await streams_.recall(request.stream, request.window, request.window + kHindsightWindows);
   OpenStream* stream = streams_.find(request.stream);
   if (stream == nullptr) co_return reply;
   catch_up(*stream, request, context_.ledger());
@@ -72,6 +73,8 @@ wire::Task<> Grace::count() {
     if (context_.mirror.loaded() && !is_fleet) streams_.follow_ledger();
     const WindowId open = context_.open_window();
     const Nanos now = context_.loop.now();
+    const bool takes_present =
+        open != 0 && context_.ledger().spans_end() >= open && context_.ledger().is_latest(context_.self);
     const bool slow_writes = committer_.delay() > kSlowDisk;
     context_.roll.own_health().slow_disk = committer_.read_delay() > kSlowDisk || slow_writes;
     context_.roll.own_health().hung_disk = committer_.is_hung();
@@ -86,7 +89,7 @@ wire::Task<> Grace::count() {
       if (slow_writes) stream.grace.fell_behind(now);
       const cluster::Job* job = stream.grace.keeps_any_out() ? context_.ledger().job(stream.name) : nullptr;
       const bool reports_due = job != nullptr && job->head < job->record->sealed;
-      stream.grace.tick(now, open != 0 && context_.ledger().spans_end() >= open, open, reports_due);
+      stream.grace.tick(now, takes_present, open, reports_due);
       for (auto& [number, window] : stream.windows) {
         if (window.grace_from) window.grace_withheld += stream.grace.withheld_from(number);
       }

@@ -1,9 +1,9 @@
 // Acknowledges segments and statements, and fences windows: the holder's half of promise 1.
 //
-// A segment is taken only if its slice's span names this very boot, and the slice is not fenced (admission.hpp). A
+// A segment is taken only if this very boot holds a seat for its slice, and the slice is not fenced (admission.hpp). A
 // fence first stops that, then waits for the syncs under way, and only then lists (fencing.hpp), so its list has all
-// that this boot will ever acknowledge. Fences live in memory alone, because after a restart no old span names this
-// boot. Until the fence, the holder counts how long sources have had to deliver (grace.hpp).
+// that this boot will ever acknowledge. Fences live in memory alone, because a restart fails every seal that rests
+// on one (cluster/seats.hpp). Until the fence, the holder counts how long sources have had to deliver (grace.hpp).
 #pragma once
 
 #include "holder/admission.hpp"

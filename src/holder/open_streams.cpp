@@ -2,14 +2,15 @@
 
 #include <algorithm>
 
+#include "cluster/statements.hpp"
+#include "segment/envelope.hpp"
+
 namespace holdup::holder {
 namespace {
 
 // A stream this old that a fresh mirror lacks has been forgotten. Calling one gone by mistake costs only a hello.
 constexpr WindowId kStreamNewsWindows = 3;
-// Those that may open while a window waits out its grace.
-constexpr WindowId kHindsightWindows = cluster::kGrace / kWindowLength + 1;
-// Every poll carries them, so no further window is looked at once there are so many.
+// Every poll carries those of later windows, so no further window is looked at once there are so many.
 constexpr std::size_t kHindsightVouches = kMaxWorkers / 4;
 
 }  // namespace
@@ -52,7 +53,7 @@ void OpenStream::count_senders(Nanos now) {
 }
 
 std::uint64_t OpenStream::bytes_due_before(WindowId window, const wire::Span& span, const wire::Seat& holder) const {
-  const double share = span.share_of(holder, record->stream);
+  const double share = span.share_of(holder.peer, record->stream);
   const auto usual_segments = static_cast<std::uint64_t>(share * static_cast<double>(senders * kSlicesPerWindow));
   std::uint64_t due = usual_segments * static_cast<std::uint64_t>(window - record->next);
   std::uint64_t segments = 0, bytes = 0;
@@ -108,6 +109,49 @@ bool OpenStreams::is_gone(StreamId id) const {
   const auto is_its_job = [&](const auto& job) { return job.second.record->stream == id; };
   const bool old = context_.mirror.fresh() && cluster::birth_of(id) + kStreamNewsWindows < context_.open_window();
   return old || std::ranges::any_of(context_.ledger().jobs, is_its_job);
+}
+
+// The store says which there are. Only those of an earlier boot have to be read from its disk.
+wire::Task<std::vector<Blob>> OpenStreams::envelopes_of(StreamId id, WindowId window) {
+  const SliceId slice = segment::envelope_slice(window);
+  const auto& windows = streams_[id].windows;
+  const auto open = windows.find(window);
+  std::vector<Blob> envelopes;
+  std::vector<segment::Key> unread;
+  for (const segment::Header& header : store_.list(id, slice).headers) {
+    if (!segment::is_envelope(header.key)) continue;
+    if (open != windows.end() && open->second.filed.envelopes.contains(header.key)) {
+      envelopes.push_back(open->second.filed.envelopes.at(header.key));
+    } else {
+      unread.push_back(header.key);
+    }
+  }
+  if (unread.empty()) co_return envelopes;
+  const auto read = [&store = store_, id, slice, unread] { return store.read(id, slice, unread); };
+  const std::vector<Blob> rest = co_await wire::offload(context_.loop, wire::Lane::disk, read, id);
+  envelopes.insert(envelopes.end(), rest.begin(), rest.end());
+  co_return envelopes;
+}
+
+wire::Task<> OpenStreams::recall(StreamId id, WindowId first, WindowId last) {
+  for (WindowId window = first; window <= last && find(id) != nullptr; ++window) {
+    window = std::max(window, find(id)->record->next);
+    const cluster::Ref<wire::Span> span = context_.ledger().span_from(window);
+    if (!span) break;
+    window = std::max(window, span->first);
+    const wire::Seat* seat = span->seat_of(context_.self.peer, id, segment::envelope_slice(window));
+    if (window > last || seat == nullptr || *seat == context_.self || find(id)->windows[window].is_recalled) continue;
+    const bool is_all_in_view = !store_.has_unread_logs();
+    const std::vector<Blob> envelopes = co_await envelopes_of(id, window);
+    if (find(id) == nullptr || window < find(id)->record->next) continue;
+    OpenWindow& open = find(id)->windows[window];
+    for (const Blob& envelope : envelopes) {
+      if (open.filed.envelopes.contains(segment::peek(envelope.view()).key)) continue;
+      open.filed.add(window, envelope, cluster::open_envelope(envelope.view()));
+      open.filed.admitted_bytes += envelope.size();
+    }
+    open.is_recalled = is_all_in_view;
+  }
 }
 
 bool OpenStreams::follow_progress(const std::string& name) {

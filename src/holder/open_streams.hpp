@@ -15,6 +15,9 @@
 
 namespace holdup::holder {
 
+// Those that may open while a window waits out its grace.
+inline constexpr WindowId kHindsightWindows = cluster::kGrace / kWindowLength + 1;
+
 struct OpenSlice {
   std::uint64_t syncing = 0;  // segments
   bool whole = false;
@@ -40,6 +43,7 @@ struct OpenWindow {
   Admitted admitted;
   std::array<OpenSlice, kSlicesPerWindow> slices;
   Filed filed;
+  bool is_recalled = false;  // `filed` has the statements of earlier boots too
 };
 
 struct OpenStream {
@@ -75,6 +79,10 @@ class OpenStreams {
   // Whether a stream that it cannot find is closed or forgotten, rather than not yet read.
   bool is_gone(StreamId id) const;
   void follow_ledger();
+  // All that the store has of the window.
+  wire::Task<std::vector<Blob>> envelopes_of(StreamId id, WindowId window);
+  // Files the statements that earlier boots took under those windows, unless it has done so.
+  wire::Task<> recall(StreamId id, WindowId first, WindowId last);
 
  private:
   // False if the job's stream is not one that was being followed, or has come to its end.

@@ -43,6 +43,7 @@ wire::Task<> Membership::enrol(std::string zone, int tolerate) {
     record.tolerate = tolerate;
     if (record.duty == Duty::removed) record.duty = Duty::active;
     ledger::Transaction enrolment = change(ledger, context_.self.peer, record);
+    enrolment.writes.push_back({cluster::keys::kBoots, ""});
     if (ledger.format < cluster::kFormat) {
       enrolment.conditions.push_back({cluster::keys::kPlan, ledger.plan_revision});
       enrolment.writes.push_back({cluster::keys::kFormat, pack(cluster::kFormat)});

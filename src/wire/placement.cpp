@@ -75,18 +75,20 @@ Holders Span::holders(StreamId stream, SliceId slice, Shard shard) const {
 
 Holders Span::holders_of_group(GroupId group) const { return seats_at(*this, groups.at(group)); }
 
-bool Span::is_holder(const Seat& seat, StreamId stream, SliceId slice, Shard shard) const {
+const Seat* Span::seat_of(const Address& peer, StreamId stream, SliceId slice, Shard shard) const {
   ImpliedSet implied{};
-  return std::ranges::any_of(set_of(*this, stream, slice, shard, implied),
-                             [&](std::uint16_t place) { return seats[place] == seat; });
+  for (const std::uint16_t place : set_of(*this, stream, slice, shard, implied)) {
+    if (seats[place].peer == peer) return &seats[place];
+  }
+  return nullptr;
 }
 
-double Span::share_of(const Seat& holder, StreamId stream) const {
+double Span::share_of(const Address& holder, StreamId stream) const {
   const Split* split = split_of(*this, stream);
   if (split == nullptr) return group_of(stream) ? 1 : quorum() / static_cast<double>(seats.size());
   const auto is_sent = [&](const HolderSet& set) {
     return std::any_of(set.begin(), set.begin() + quorum(),
-                       [&](std::uint16_t place) { return seats[place] == holder; });
+                       [&](std::uint16_t place) { return seats[place].peer == holder; });
   };
   return static_cast<double>(std::ranges::count_if(split->shards, is_sent)) / static_cast<double>(split->shards.size());
 }

@@ -99,9 +99,10 @@ struct Span {
 
   Holders holders(StreamId stream, SliceId slice, Shard shard = 0) const;
   Holders holders_of_group(GroupId group) const;
-  bool is_holder(const Seat& seat, StreamId stream, SliceId slice, Shard shard = 0) const;
+  // Null unless the peer is one of those `holders`.
+  const Seat* seat_of(const Address& peer, StreamId stream, SliceId slice, Shard shard = 0) const;
   // About what part of the job's segments a holder is sent, while none is slow.
-  double share_of(const Seat& holder, StreamId stream) const;
+  double share_of(const Address& holder, StreamId stream) const;
   // By slice, and then by shard.
   std::vector<Part> parts_of(StreamId stream, WindowId window) const;
   // The holders of any of those.

@@ -144,7 +144,7 @@ struct Locate {
 enum class PutStatus : std::uint8_t {
   stored,   // synced to this holder's disk
   retry,    // not now: the holder is busy or full, or has not yet read the span or the job; try the third as well
-  absent,   // never by this holder, which has restarted since the span was made or has lost its disk
+  absent,   // never by this holder, which has no seat for the slice or cannot write
   sealed,   // never by this holder: the slice is fenced
   closed,   // not now: the job is closed or forgotten. Say hello, and put it again to the stream in the reply
   invalid,  // never: it is corrupt, past a limit, or from a worker outside its launch

@@ -271,16 +271,6 @@ TEST_F(Lives, TheFirstProcessToJoinDoesNotCutOffThoseThatBeganEarlier) {
   EXPECT_EQ(amiss_through(5), "0-2: 1 silent");
 }
 
-// It cannot know what it had fenced, and its vote is not asked for.
-TEST_F(Pair, ARestartedHolderTakesNothingForTheWindowsOfItsOldBoot) {
-  finish_other();
-  at(2);
-  peers.at("a").kill();
-  peers.at("a").start();
-  at(4);
-  EXPECT_EQ(answer_to_a_segment("a", 1), wire::PutStatus::absent);
-}
-
 TEST_F(Lives, APeerThatRestartsBeforeAnyJobIsNotReadyWhileWindowsNameItsOldBoot) {
   peers.at("b").kill();
   peers.at("b").disk.restore({});
