@@ -16,7 +16,7 @@ lost an acknowledged segment or left a window that could never be sealed:
 - Answers from all three holders must be enough whatever their boots, or a power cut blocks the window for ever.
 - What is listed must be on two disks before the manifest is committed, and that commit must be a compare-and-swap.
 
-The price is known: if two holders of a span restart, sources cannot deliver to its remaining slices.
+The price was that if two holders of a span restarted, sources could not deliver to its remaining slices. A restarted holder now [takes writes again](inherited-seats.md), and still has no vote.
 
 ## Where the build left the first design
 

@@ -22,7 +22,7 @@ LIVE_CORES = 8
 # The kinds of run that scripts/test plays from fixed seeds.
 SEED_KINDS = ["", *"--upkeep --lives --elastic --placed --overload --placed-upkeep --chores --stalled --outage".split()]
 SEED_KINDS += [f"--fleet {kind}" for kind in ("", "--placed", "--upkeep", "--chores", "--elastic", "--overload")]
-SEED_KINDS.append("--fleet --outage")
+SEED_KINDS += ["--fleet --outage", "--restarts", "--fleet --restarts"]
 SEEDS_AT_ONCE = 10
 
 

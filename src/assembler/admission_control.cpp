@@ -20,6 +20,8 @@ constexpr Nanos kGrantLasts = 5 * kSecond;
 // A job that has waited longer is refused, and no longer merely in line. Its backlog would then cost more than its
 // first window's grace does anyway.
 constexpr WindowId kShortWaitWindows = 6;
+// One that began in an outage waits for the other jobs' backlogs, and then for their CPU to leave the readings.
+constexpr Nanos kWaitAfterBacklogs = 20 * kSecond, kLongestWaitForBacklogs = 300 * kSecond;
 constexpr Nanos kForgetRefusedAfter = 8 * kSecond;
 constexpr std::size_t kMostRefusedListed = 32'768;
 
@@ -148,6 +150,7 @@ void AdmissionControl::survey() {
     return now - each.second.at > kGrantLasts || has_place(context_.ledger().job(each.first), window);
   });
   demand_ = Demand::of(context_.ledger(), window);
+  if (demand_.late > 0) late_at_ = now;
   demand_.jobs += grants_.size();
   demand_.running += grants_.size();
   for (const auto& [job, grant] : grants_) demand_.committed += grant.units;
@@ -166,6 +169,11 @@ std::string AdmissionControl::obstacle() const {
   return allowance_ > 0 ? "" : "many jobs are starting, and it admits them a few at a time";
 }
 
+Nanos AdmissionControl::end_of_wait(const Refused& job, bool began_in_outage) const {
+  if (!began_in_outage) return job.since + kShortWaitWindows * kWindowLength;
+  return std::min(std::max(job.since, late_at_) + kWaitAfterBacklogs, job.since + kLongestWaitForBacklogs);
+}
+
 Admit::Reply AdmissionControl::decide(const Admit& request) {
   const Nanos now = context_.loop.now();
   const WindowId window = context_.open_window() != 0 ? context_.open_window() : request.now;
@@ -178,12 +186,14 @@ Admit::Reply AdmissionControl::decide(const Admit& request) {
   }
   if (has_place(context_.ledger().job(request.job), window)) return {.reason = "the job is being opened"};
 
+  const bool began_in_outage =
+      !request.was_refused && cluster::is_window(request.from) && context_.ledger().was_away_at(request.from);
   if (!obstacle().empty()) {
     if (refused_.size() < kMostRefusedListed) refused_.try_emplace(request.job, Refused{.since = now});
     const auto listed = refused_.find(request.job);
     if (listed != refused_.end()) listed->second.asked_at = now;
     context_.roll.own_health().refuses_jobs = true;
-    const bool lasting = listed == refused_.end() || now - listed->second.since > kShortWaitWindows * kWindowLength;
+    const bool lasting = listed == refused_.end() || now > end_of_wait(listed->second, began_in_outage);
     // A library prints each wording once, so this has no figures.
     return {.reason = lasting ? "the cluster is full, so it has refused this job and takes none of its events. The job "
                                 "will be admitted once there is room; see `holdup status`"
@@ -192,9 +202,10 @@ Admit::Reply AdmissionControl::decide(const Admit& request) {
             .lasting = lasting};
   }
 
-  // A long backlog, as after an outage, is taken only from time that no other job is waiting for.
+  // A long backlog is taken only from time that no other job is waiting for. But one that the cluster caused takes its
+  // turn among those of the jobs that were running.
   const double units = units_of(request.workers == 0 ? kUsualWorkers : request.workers);
-  const WindowId backlog = window - std::clamp<WindowId>(request.from, 0, window);
+  const WindowId backlog = began_in_outage ? 0 : window - std::clamp<WindowId>(request.from, 0, window);
   const double with_backlog = units * std::max(static_cast<double>(backlog) / kShortWaitWindows, 1.0);
   const bool keeps_backlog =
       backlog <= kShortWaitWindows || (!request.was_refused && refused_.empty() &&

@@ -56,12 +56,15 @@ class AdmissionControl {
   bool is_placed(const std::string& job) const;
   // Why no job can begin now; empty if one can.
   std::string obstacle() const;
+  // When a job that is kept waiting is told that it is refused, and gives its backlog up.
+  Nanos end_of_wait(const Refused& job, bool began_in_outage) const;
   Admit::Reply decide(const Admit& request);
 
   cluster::Context& context_;
   const Options options_;
   std::map<std::string, Refused> refused_;
   std::map<std::string, Grant> grants_;  // that the last survey did not find in the ledger
+  Nanos late_at_ = 0;                    // when a survey last found a job's reports late
   std::optional<Nanos> surveyed_at_;
   Demand demand_;         // with the grants
   Capacity capacity_;     // likewise

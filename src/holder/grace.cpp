@@ -57,6 +57,7 @@ wire::Task<cluster::Poll::Reply> Grace::poll(cluster::Poll request) {
   const Filed& filed = window->second.filed;
   reply.grace_used = stream->grace.reading() - window->second.grace_from.value_or(stream->grace.reading());
   if (stream->grace.expects_more_of(request.window)) reply.grace_used -= window->second.grace_withheld;
+  reply.grace_used = std::min(reply.grace_used, stream->grace.since_reached(request.window));
   reply.quiet_for = context_.loop.now() - filed.arrival_at;
   reply.greeted.assign(filed.greeted.begin(), filed.greeted.end());
   reply.closed.assign(filed.closed.begin(), filed.closed.end());
@@ -89,7 +90,7 @@ wire::Task<> Grace::count() {
       if (slow_writes) stream.grace.fell_behind(now);
       const cluster::Job* job = stream.grace.keeps_any_out() ? context_.ledger().job(stream.name) : nullptr;
       const bool reports_due = job != nullptr && job->head < job->record->sealed;
-      stream.grace.tick(now, takes_present, open, reports_due);
+      stream.grace.tick(now, takes_present, open, reports_due, stream.record->next, stream.record->opened);
       for (auto& [number, window] : stream.windows) {
         if (window.grace_from) window.grace_withheld += stream.grace.withheld_from(number);
       }

@@ -1,23 +1,32 @@
 #pragma once
 
+#include <algorithm>
+#include <limits>
 #include <map>
 #include <utility>
 
 #include "analysis/engine.hpp"
 #include "base/units.hpp"
+#include "cluster/protocol.hpp"
 
 namespace holdup::holder {
 
 // The clock on which a holder counts a window's grace. It runs only while sources could deliver, so that the
 // analyzer's own delay does not cost them their events. A lack of room costs only the windows that are kept
 // out, so the clock runs on, and says how much of each tick those must not count.
+//
+// The windows that close after an outage queue behind its backlog, so their grace begins when the delivery of that
+// reaches them. This holds for a source that gains on the present by a tenth of the time that passes, and so for at
+// most ten times the outage's length.
 class GraceClock {
  public:
   static constexpr Nanos kTick = 100 * kMillisecond;
 
   // Call every kTick. `accepting` is whether the holder can take segments of `open_window`, the present one.
-  // `reports_due` is whether the job has windows that are sealed and not yet published.
-  void tick(Nanos now, bool accepting, WindowId open_window, bool reports_due = false) {
+  // `reports_due` is whether the job has windows that are sealed and not yet published. The job's `next` window is
+  // its first unsealed one, and it was last `opened` in that one.
+  void tick(Nanos now, bool accepting, WindowId open_window, bool reports_due = false, WindowId next = 0,
+            WindowId opened = 0) {
     const Nanos elapsed = now - std::exchange(ticked_at_, now);
     withheld_ = 0;
     const auto is_over = [this](const auto& each) { return each.second <= reading_; };
@@ -25,10 +34,16 @@ class GraceClock {
     std::erase_if(arriving_, is_over);
     if (!accepting || elapsed > kPause) {
       outage_ = true;
+      excused_lag_ = std::min(excused_lag_ + elapsed, kLongestBacklog);
       return;
     }
+    open_window_ = open_window;
+    excused_lag_ = std::max<Nanos>(excused_lag_ - elapsed / kSlowestGain, 0);
+    while (reached_at_.size() > 1 && std::next(reached_at_.begin())->first <= next)
+      reached_at_.erase(reached_at_.begin());
     if (std::exchange(outage_, false)) {
       backlog_through_ = open_window - 1;
+      excused_lag_ = is_only_a_start(next, opened) ? 0 : std::clamp<Nanos>(lag_of(next), 0, excused_lag_);
       hold(now);
     }
     if (now < held_until_) return;
@@ -47,11 +62,21 @@ class GraceClock {
     return any_through(kept_out_, window) || any_through(arriving_, window);
   }
 
-  // While sources deliver what an outage kept back, the rest of it is still on its way. The few windows from
-  // just before their generation was `opened` need no more than the grace, and may come from a source that always lags.
+  // The most of the window's grace that can have passed, as the delivery of a backlog reached it no earlier.
+  Nanos since_reached(WindowId window) const {
+    const auto after = reached_at_.upper_bound(window);
+    return after == reached_at_.begin() ? std::numeric_limits<Nanos>::max() : reading_ - std::prev(after)->second;
+  }
+
+  // While sources deliver what an outage kept back, the rest of it is still on its way.
   void took_segment(Nanos now, WindowId window, WindowId opened = 0) {
-    const bool only_a_start = backlog_through_ <= opened && window >= opened - kWindowsWithinGrace;
-    if (window <= backlog_through_ && !only_a_start) hold(now);
+    const bool is_of_outage = window <= backlog_through_ && !is_only_a_start(window, opened);
+    if (is_of_outage) hold(now);
+    const bool is_excused = excused_lag_ > 0 && lag_of(window) <= excused_lag_ + cluster::kGrace;
+    if ((is_of_outage || is_excused) && lag_of(window) > kHarmlessLag) {
+      reached_at_.erase(reached_at_.upper_bound(window), reached_at_.end());
+      reached_at_[window] = reading_;
+    }
     arriving_[window] = reading_ + kHold;
   }
   // The holder failed to write a segment, or kept one waiting.
@@ -71,8 +96,6 @@ class GraceClock {
     if (next > outgrown_through_) kept_out_[window] = reading_ + kLongestBackOff;
   }
   Nanos reading() const { return reading_; }
-  // Whether the holder has been away, or had not started, at some time since the window began.
-  bool was_away_since(WindowId window) const { return outage_ || window <= backlog_through_ + 1; }
 
  private:
   using Recent = std::map<WindowId, Nanos>;  // each until that reading, so that an outage ends none
@@ -80,15 +103,25 @@ class GraceClock {
   static constexpr Nanos kHold = 300 * kMillisecond;
   static constexpr Nanos kLongestBackOff = kSecond;  // a source that was turned away may wait this long
   static constexpr WindowId kWindowsWithinGrace = 5;
+  static constexpr Nanos kLongestBacklog = 300 * kSecond, kSlowestGain = 10;
+  static constexpr Nanos kHarmlessLag = 3 * kSecond;
   static bool any_through(const Recent& recent, WindowId last) {
     return !recent.empty() && recent.begin()->first <= last;
   }
+  // The few windows from just before their generation was opened need no more than the grace, and may come from a
+  // source that always lags.
+  bool is_only_a_start(WindowId window, WindowId opened) const {
+    return backlog_through_ <= opened && window >= opened - kWindowsWithinGrace;
+  }
+  Nanos lag_of(WindowId window) const { return (open_window_ - window) * kWindowLength; }
   void hold(Nanos now) { held_until_ = now + kHold; }
 
   Nanos reading_ = 0, ticked_at_ = 0, held_until_ = 0, behind_until_ = 0, stuck_since_ = 0, withheld_ = 0;
   Nanos short_of_room_until_ = 0;
+  Nanos excused_lag_ = kLongestBacklog;  // how far behind an outage may have left a source that has gained since
   Recent kept_out_, arriving_;
-  WindowId backlog_through_ = 0, stuck_in_ = 0, outgrown_through_ = 0;
+  std::map<WindowId, Nanos> reached_at_;  // the reading when such a source last delivered each, or an earlier one
+  WindowId open_window_ = 0, backlog_through_ = 0, stuck_in_ = 0, outgrown_through_ = 0;
   bool outage_ = true;
 };
 

@@ -46,7 +46,7 @@ def two_holders_restart_at_once(bed: Bed) -> None:
         bed.wait_ready()
         bed.go_on(5)
         partial = [window for window, report in reports(bed).items() if window >= first and not report["complete"]]
-        assert len(partial) <= 3, f"after {away_s} s away, windows {partial} are partial"
+        assert not partial, f"after {away_s} s away, windows {partial} are partial"
 
 
 @scenario(UNNOTICED, Setup(peers=5))

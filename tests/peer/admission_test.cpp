@@ -167,5 +167,20 @@ TEST_F(Admission, MorePeersAdmitMoreJobs) {
   EXPECT_LT(longest_delay(now() - 10), 2 * kSecond);
 }
 
+TEST_F(Admission, KeepsTheBacklogsOfJobsThatBeganInAnOutage) {
+  offer(kAssured + 1);
+  run(15);
+  for (auto& [address, peer] : peers) peer.kill();
+  run(5);
+  const std::vector<std::string> newcomers{"new0", "new1", "new2"};
+  for (const std::string& job : newcomers) start(job);
+  const WindowId began = now();
+  run(35);
+  for (auto& [address, peer] : peers) peer.start();
+  ASSERT_TRUE(within(120, [&] { return watched().size() == sources.size(); }));
+  for (const std::string& job : newcomers) EXPECT_EQ(oracle.reports(job).begin()->first, began) << job;
+  EXPECT_THAT(told, testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace holdup::peer

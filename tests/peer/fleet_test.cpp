@@ -191,7 +191,7 @@ TEST_F(Fleet, OnePeersSlowDiskMakesNoReportLate) {
 
 TEST_F(Fleet, AWipedPeerIsReadyInSecondsHoweverLongTheHistory) {
   for (auto& [address, peer] : peers) peer.set_conditions(0, 5 * kMillisecond);
-  stage.world.run_for(150 * kSecond);
+  stage.world.run_for(300 * kSecond);
   sim::Machine& wiped = peers.at("a");
   wiped.kill();
   wiped.disk.restore({});

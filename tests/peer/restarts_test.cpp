@@ -70,15 +70,12 @@ TEST_F(Restarts, DoNotMakeSealsWaitForWatermarksThatAreOnlyOnDisk) {
 
 // The first seal lacks a process's events, and is still on its way when the new boots acknowledge them.
 TEST_F(Restarts, FailASealThatRestsOnAForgottenFence) {
-  at(2);
+  at(2.3);
   cut_off(other);
-  delay_seals_of(2, 3, 9.5);
+  delay_seals_of(2, 3, 10);
   at(9.5);
   ASSERT_EQ(answer_to_a_segment("a", 2), PutStatus::sealed);
-  stage.ledger.holds_up = [this](const ledger::Transaction& transaction) {
-    const bool seals = transaction.writes.back().key == cluster::keys::manifest("job", first + 2);
-    return seals && world.now() < window_start(first + 13) ? 100 * kSecond : 0;
-  };
+  delay_seals_of(2, 100, 14);
   restart({"a", "b", "c"});
   reconnect(other);
   EXPECT_EQ(amiss_through(15), "");

@@ -60,6 +60,8 @@ else()
   add_test(NAME sim_links_are_freed_by_timeouts COMMAND simulate --fleet --overload 1799562573050 1)
   seeds(sim_stalled 12 --stalled)
   seeds(sim_outage 8 --outage)
+  seeds(sim_restarts 10 --restarts)
+  seeds(sim_fleet_restarts 4 --fleet --restarts)
   seeds(sim_fleet_outage 5 --fleet --outage)
   # These once failed over coordinators, though they tell other stories now.
   add_test(NAME sim_unheard_coordinator COMMAND simulate --overload 1400300064 1)

@@ -10,6 +10,7 @@ namespace {
 
 constexpr Nanos kPresentWithin = 5 * kSecond, kPresentCheckedFor = 6 * kSecond;
 constexpr Nanos kOldestPresent = 2 * kSecond;  // since its window's close
+constexpr Nanos kCaughtUpWithinOutages = 10;
 
 wire::Task<> read_present(peer::Node& node, std::string job, std::shared_ptr<std::optional<std::string>> answer) {
   *answer = co_await node.early_answer(std::move(job), 0);
@@ -31,10 +32,54 @@ void Outage::sit_out(const std::function<void()>& meanwhile) {
 }
 
 void Outage::check_present() {
-  const Nanos from = stage_.world.now() + kPresentWithin;
-  while (stage_.world.now() < from) tick_();
-  while (stage_.world.now() < from + kPresentCheckedFor)
+  pass(kPresentWithin);
+  for (const Nanos end = stage_.world.now() + kPresentCheckedFor; stage_.world.now() < end;)
     check_answer(stage_.random.pick(cluster_.jobs), stage_.random.pick(cluster_.machines));
+}
+
+void Outage::pass(Nanos time) {
+  for (const Nanos end = stage_.world.now() + time; stage_.world.now() < end;) tick_();
+}
+
+// Any one peer may be sent all of a process's segments and watermarks.
+void Outage::thin_links() {
+  for (const Job& job : cluster_.jobs) {
+    for (const auto& source : job.processes) {
+      const std::int64_t percent = stage_.random.between(10, 70);
+      const std::int64_t blobs = kSlicesPerWindow * std::ssize(source->running()) + 1;
+      stage_.tell("{}'s links are up to {}% full", source->address(), percent);
+      stage_.fabric.blob_time[source->address()] = kSecond * percent / 100 / blobs;
+    }
+  }
+}
+
+void Outage::restart_during_backlog() {
+  for (std::int64_t left = stage_.random.between(0, 3); left > 0; --left) {
+    pass(stage_.random.between(0, 8 * kSecond));
+    std::vector<Machine*> machines = cluster_.members();
+    if (stage_.random.one_in(2)) machines.resize(stage_.random.between(2, std::ssize(machines)));
+    const bool power_fails = stage_.random.one_in(2);
+    for (Machine* machine : machines) power_fails ? machine->cut_power() : machine->kill();
+    pass(stage_.random.between(0, 4 * kSecond));
+    for (Machine* machine : machines) machine->start();
+  }
+  check_nothing_lost();
+  stage_.fabric.blob_time.clear();
+}
+
+void Outage::check_nothing_lost() {
+  const Nanos deadline = stage_.world.now() + kCaughtUpWithinOutages * (stage_.world.now() - began_);
+  for (const Job& job : cluster_.jobs) {
+    const Oracle::Reports& reports = cluster_.oracle.reports(job.name);
+    while (reports.rbegin()->first < window_at(stage_.world.now()) - wire::kBacklogWindows) {
+      require(stage_.world.now() < deadline, job.name, reports.rbegin()->first, "no progress: the backlog lasts");
+      tick_();
+    }
+    for (WindowId window = window_at(began_) - 1; window <= reports.rbegin()->first; ++window) {
+      require(reports.contains(window) && reports.at(window).complete, job.name, window,
+              "promise 3: an outage cost events that the buffers held");
+    }
+  }
 }
 
 void Outage::check_answer(const Job& job, const Machine& machine) {

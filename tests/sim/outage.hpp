@@ -15,13 +15,21 @@ class Outage {
   void sit_out(const std::function<void()>& meanwhile);
   // Throws Violation.
   void check_present();
+  // Before `sit_out`: each process's links have so little to spare that its backlog clears slowly.
+  void thin_links();
+  // Two peers or more restart, up to three times, while the backlog lasts. No event may be lost, and no report be
+  // partial. Throws Violation.
+  void restart_during_backlog();
 
  private:
+  void pass(Nanos time);
+  void check_nothing_lost();
   void check_answer(const Job& job, const Machine& machine);
 
   Cluster& cluster_;
   Stage& stage_ = cluster_.stage;
   std::function<void()> tick_;
+  const Nanos began_ = stage_.world.now();
   const bool kills_ = stage_.random.one_in(2);
 };
 

@@ -7,6 +7,7 @@
 // With --overload, any of those runs of faults happens while the cluster cannot keep up, and sheds. With --stalled,
 // one job gets no reports until the faults end. With --outage, the faults begin in or after an outage (outage.hpp).
 // With --successors, processes run on unheard for over a minute, beside restarts and other launches.
+// With --restarts, peers restart again during its backlog, on thin links.
 //
 // A run injects faults, heals them, demands that the cluster recovers, ends the jobs, and then checks every report.
 #include <spdlog/spdlog.h>
@@ -60,6 +61,11 @@ class Run {
     return *this;
   }
 
+  Run& restart_again() {
+    restarts_again_ = true;
+    return *this;
+  }
+
   // Returns a fingerprint of all that happened. Throws Violation.
   std::uint64_t play() {
     if (launches_only_) faults_.keep_to_launches();
@@ -68,6 +74,7 @@ class Run {
     if (!singly_ && !peers_well() && !lives_only_ && (crowded_ || stage_.random.one_in(4))) faults_.keep_to_lost_news();
     if (crowded_) faults_.crowd();
     if (elastic_) make_elastic();
+    if (restarts_again_) cluster_.jobs.front().buffer_bytes = 64 * kMiB;
     if (!peers_well() && !lives_only_) faults_.fail_together();
     if (loses_successors_) faults_.keep_to_successors();
     if (singly_ || peers_well() || lives_only_ || outage_)
@@ -159,10 +166,11 @@ class Run {
     await("a complete report", [&] { return complete_reports_since(whole_from); });
     Outage outage(cluster_, [this] { tick(); });
     if (crowded_) faults_.keep_to_sources();
+    if (restarts_again_ && !stage_.random.one_in(4)) outage.thin_links();
     outage.sit_out([this] {
       if (crowded_) faults_.inject();
     });
-    if (!crowded_) outage.check_present();
+    if (!crowded_) restarts_again_ ? outage.restart_during_backlog() : outage.check_present();
   }
 
   void make_elastic() {
@@ -298,7 +306,7 @@ class Run {
   Faults faults_{cluster_, singly_, pace_};
   Overload overload_{cluster_};
   EarlyReader early_reader_{cluster_};
-  bool reuses_blocks_ = false;
+  bool reuses_blocks_ = false, restarts_again_ = false;
   bool settled_ = false;  // as of the last tick
 };
 
@@ -330,6 +338,10 @@ std::uint64_t play_outage(std::uint64_t seed, bool narrated) {
 
 std::uint64_t play_successors(std::uint64_t seed, bool narrated) {
   return Run(seed, narrated, false, seed % 3 != 0, false, false, false, false, true).play();
+}
+
+std::uint64_t play_restarts(std::uint64_t seed, bool narrated) {
+  return Run(seed, narrated, false, seed % 3 == 0, seed % 5 == 0, false, false, true).restart_again().play();
 }
 
 std::string crash_notice;
@@ -368,6 +380,7 @@ int main(int argc, char** argv) {
       {"--stalled", holdup::sim::play_stalled},
       {"--reused", holdup::sim::play_reused},
       {"--successors", holdup::sim::play_successors},
+      {"--restarts", holdup::sim::play_restarts},
       {"--outage", holdup::sim::play_outage}};
   holdup::sim::Stage::of_fleets = !arguments.empty() && arguments.front() == std::string_view("--fleet");
   if (holdup::sim::Stage::of_fleets) arguments = arguments.subspan(1);
@@ -377,7 +390,7 @@ int main(int argc, char** argv) {
     fmt::print(stderr,
                "usage: simulate [--fleet] "
                "[--cells|--upkeep|--chores|--lives|--elastic|--reused|--successors|--overload|--stalled|--outage|"
-               "--placed|--placed-upkeep] FIRST COUNT, or a SEED in place of those two\n");
+               "--restarts|--placed|--placed-upkeep] FIRST COUNT, or a SEED in place of those two\n");
     return 2;
   }
   const bool narrated = arguments.size() == 1;
