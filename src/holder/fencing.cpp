@@ -13,7 +13,7 @@ Fencing::Fencing(cluster::Context& context, store::SegmentStore& store, Committe
 }
 
 wire::Task<cluster::ListSegments::Reply> Fencing::list(cluster::ListSegments request) {
-  if (is_ahead_() || (request.fence && context_.ledger().revision == 0))
+  if (is_ahead_() || ((request.fence || request.statements_from != 0) && context_.ledger().revision == 0))
     throw Error("this peer may have reports that the ledger lacks");
   cluster::ListSegments::Reply reply{.boot = context_.self.boot};
   if (request.fence) {
