@@ -51,7 +51,9 @@ Vouched& learn(cluster::Vouches& known, const wire::Vouch& vouch, Nanos window_s
     return known.emplace(vouch.first, Vouched{.vouch = vouch, .written_off = is_past})->second;
   }
   Vouched& each = found->second;
-  if (!vouch.released) each.superseded = each.outlived = false;
+  // A late watermark may state an adoption together with a release that is yet to come.
+  if (!vouch.released || (vouch.adopted && vouch.until >= window_start + kWindowLength))
+    each.superseded = each.outlived = false;
   const bool is_back = vouch.adopted && each.vouch.has_left() && !each.exited && vouch.began > each.vouch.until;
   // A late watermark may state an adoption that is yet to come. The process is owed until then too.
   if (is_back) return vouch.began < window_start + kWindowLength ? each = {.vouch = vouch} : each;
