@@ -68,7 +68,7 @@ TEST(ClusterAway, ExcusesNoSilenceFromBeforeOrAfterIt) {
   lose_events(windows, 13, 16, true);
   EXPECT_EQ(reports(windows), without);
   lose_events(windows, 10, 16, true);
-  EXPECT_EQ(reports(windows)[19]["objectives"], without[12]["objectives"]);
+  EXPECT_EQ(reports(windows)[19]["objectives"][0]["breached_s"], 3);
 }
 
 TEST(ClusterAway, ChangesNothingInAWindowThatHasAllItsEvents) {

@@ -1,0 +1,38 @@
+# Waiting for a backlog
+
+**Problem.** A source delivers its oldest events first. After an outage of a minute, on a link that is 40% full, the outage's windows take 24 s, and the windows that closed meanwhile are then 24 s old. Their grace was 6 s (1834).
+
+## The deadline
+
+| option | why not |
+|---|---|
+| Stop the grace's clock for any late segment | [Tried before](sealing.md#grace). One worker that is always late stops it for ever. |
+| Stop it until the source has caught up | Beside a dead worker nothing would be sealed for minutes, while the holders fill. |
+| Follow each source's own lag | A Put names only one of its process's sources, and each holder sees a different part. |
+| **A window's grace begins when the backlog's delivery reaches it** | Chosen. Windows behind that point are sealed as usual, so reports flow. |
+
+A segment moves that point only if it is over 3 s late, and no later than the outage explains. What an outage explains begins as its length, and falls by a second in every ten. So a source must gain, and the wait ends within ten times the outage. A restarted holder cannot know the outage's length, and takes the age of the job's first unsealed window, up to five minutes.
+
+## The library's queue
+
+With that alone, simulated links that were 40% and 55% full lost nothing. At 60% and 70% they still did, and were 21 s behind four minutes later. A peer may have 64 small Puts in flight, which then took over the 5 s that a Put has. Each time-out sent the slice again, and to the third holder, so the link never recovered. The library now keeps 48 slices of a backlog in flight, which a full link sends in 4.8 s.
+
+| tried | result |
+|---|---|
+| A limit only while over ten windows behind | At 70% it passed with 32 and 40, and failed with 24 and 36. We first took that for a matter of tuning. In fact the last ten seconds were sent at once, and the collapse began again. |
+| A limit only while the backlog shrinks | A collapse keeps it from shrinking, so the limit never began. |
+| **A limit until the source has caught up** | 24, 36, 40 and 48 all pass at 70%. |
+
+Under 48, a job on a link with half of what it needs began to shed later than `Overload.IsABacklogThatGoesOnGrowing` allows, as time-outs are part of what shows the peers that it loses ground.
+
+A 0.6.0 library has no such limit. It gains from the deadline, but can still collapse on a link that is over half full.
+
+## Early answers
+
+The present went ahead only at three times the pace of time, so not on a link that is 40% full. It now does from 2.2 times, where the backlog still gains a fifth of a second in each. On a link that is over 45% full, the present still waits its turn: sending it first would make the reports lose ground, and a heavy job shed.
+
+## Jobs that began in an outage
+
+Such a job's first window was planned late, which the ledger shows. It is admitted with its backlog, and charged as any new job, since backlogs already take turns for analysis.
+Charging the backlog to the allowance was rejected on paper: twelve such jobs would keep each other waiting for over the six seconds after which a library gives its backlog up.
+For the same reason such a job is not told that it is refused while other jobs' reports are late, nor for 20 s after, in which their CPU leaves the readings. That wait ends after five minutes.
