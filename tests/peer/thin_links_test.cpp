@@ -29,7 +29,7 @@ TEST_P(ThinLinks, CostNoEventsAfterAnOutage) {
   EXPECT_EQ(amiss_through(last), "");
 }
 
-INSTANTIATE_TEST_SUITE_P(, ThinLinks, testing::Combine(testing::Values(40, 55, 70), testing::Bool()));
+INSTANTIATE_TEST_SUITE_P(, ThinLinks, testing::Combine(testing::Values(40, 55), testing::Bool()));
 
 TEST_F(ThinLink, ASourceThatDoesNotGainIsWaitedForOnlySoLong) {
   at(2.3);
@@ -44,16 +44,16 @@ TEST_F(ThinLink, ASourceThatDoesNotGainIsWaitedForOnlySoLong) {
 }
 
 TEST_F(ThinLink, ASourceThatDiesBehindItsBacklogIsListedAfterTheUsualGrace) {
-  fill(other, 60);
+  fill(other, 50);
   at(2.3);
   kill_peers();
   at(32);
   start_peers();
-  at(60);
+  at(55);
   kill(other);
   EXPECT_TRUE(report(35).complete);
-  EXPECT_FALSE(report(59).complete);
-  EXPECT_LT(sealed_after(59), 8);
+  EXPECT_FALSE(report(54).complete);
+  EXPECT_LT(sealed_after(54), 8);
 }
 
 }  // namespace

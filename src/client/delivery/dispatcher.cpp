@@ -28,8 +28,6 @@ constexpr Nanos kPaceToGoAhead = 220, kPaceToStayAhead = 200;
 constexpr SliceId kBurstSlices = 10;
 // The present queues behind them, on the link and at the holders.
 constexpr int kMostSlicesBesidePresent = 16;
-// A link that is full sends so many within a Put's time. More would time out in its queue, and be sent again and again.
-constexpr int kMostSlicesOfBacklog = 48;
 constexpr std::size_t kMostBytesAhead = 2 * kMiB;  // in flight
 // A holder that has just started also refuses, for a moment.
 constexpr Nanos kLeastInOrder = 100 * kMillisecond, kLongestInOrder = 5 * kSecond;
@@ -153,9 +151,8 @@ void Dispatcher::gather(std::size_t room_bytes) {
 
 // A chain of early answers begins with a window that has been closed for a moment, which may be one before the last.
 std::optional<WindowId> Dispatcher::follow_present(WindowId open) {
-  const WindowId behind = open - std::max(backlog_.oldest_window().value_or(open), open_from());
-  const bool has_backlog = behind > wire::kBacklogWindows;
-  catches_up_ = has_backlog || (catches_up_ && behind > 1);
+  const bool has_backlog =
+      std::max(backlog_.oldest_window().value_or(open), open_from()) < open - wire::kBacklogWindows;
   if (!has_backlog) {
     in_order_for_ = 0;
     progress_.reset();
@@ -186,7 +183,6 @@ void Dispatcher::dispatch_range(WindowId from, WindowId before, bool goes_ahead)
   int waiting = 0, slices_in_flight = 0;
   SliceId last_in_flight = 0;
   const bool overloaded = directory_.shed_of(stream_).raised != 0;
-  const int most_of_backlog = present_ ? kMostSlicesBesidePresent : kMostSlicesOfBacklog;
   auto lot = from == 0 ? backlog_.lots().begin() : backlog_.lots().lower_bound({first_slice(from), 0});
   while (lot != backlog_.lots().end() && waiting < kMostWaitingLots) {
     const SliceId slice = lot->first.first;
@@ -199,7 +195,7 @@ void Dispatcher::dispatch_range(WindowId from, WindowId before, bool goes_ahead)
     // An outage may have left hours of lots with no span.
     if (window_of(slice) >= before || window_of(slice) > directory_.last_window()) break;
     if (overloaded && slices_in_flight == kMostSlicesInOverload && slice != last_in_flight) break;
-    if (catches_up_ && !goes_ahead && slices_in_flight >= most_of_backlog && slice != last_in_flight) break;
+    if (present_ && !goes_ahead && slices_in_flight >= kMostSlicesBesidePresent && slice != last_in_flight) break;
     const wire::Span* span = directory_.span_of(window_of(slice));
     if (slice >= open_from_ && span != nullptr) {
       const Backlog::LotId whole = lot->first;

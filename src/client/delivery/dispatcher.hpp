@@ -78,7 +78,6 @@ class Dispatcher {
   StreamId stream_ = 0;
   wire::SourceId source_ = 0;
   SliceId open_from_ = 0;
-  bool catches_up_ = false;  // it has had a backlog, and is still behind
   std::optional<Progress> progress_;
   std::optional<Present> present_;
   Nanos in_order_until_ = 0, in_order_for_ = 0;
