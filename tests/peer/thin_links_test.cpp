@@ -29,7 +29,7 @@ TEST_P(ThinLinks, CostNoEventsAfterAnOutage) {
   EXPECT_EQ(amiss_through(last), "");
 }
 
-INSTANTIATE_TEST_SUITE_P(, ThinLinks, testing::Combine(testing::Values(40, 55), testing::Bool()));
+INSTANTIATE_TEST_SUITE_P(, ThinLinks, testing::Combine(testing::Values(40, 55, 70), testing::Bool()));
 
 TEST_F(ThinLink, ASourceThatDoesNotGainIsWaitedForOnlySoLong) {
   at(2.3);

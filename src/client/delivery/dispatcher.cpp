@@ -28,6 +28,8 @@ constexpr Nanos kPaceToGoAhead = 220, kPaceToStayAhead = 200;
 constexpr SliceId kBurstSlices = 10;
 // The present queues behind them, on the link and at the holders.
 constexpr int kMostSlicesBesidePresent = 16;
+// A link that is nearly full sends so many, and their third copies, within a Put's time.
+constexpr int kMostSlicesOnThinLink = 32;
 constexpr std::size_t kMostBytesAhead = 2 * kMiB;  // in flight
 // A holder that has just started also refuses, for a moment.
 constexpr Nanos kLeastInOrder = 100 * kMillisecond, kLongestInOrder = 5 * kSecond;
@@ -151,14 +153,16 @@ void Dispatcher::gather(std::size_t room_bytes) {
 
 // A chain of early answers begins with a window that has been closed for a moment, which may be one before the last.
 std::optional<WindowId> Dispatcher::follow_present(WindowId open) {
-  const bool has_backlog =
-      std::max(backlog_.oldest_window().value_or(open), open_from()) < open - wire::kBacklogWindows;
-  if (!has_backlog) {
+  const WindowId behind = open - std::max(backlog_.oldest_window().value_or(open), open_from());
+  if (behind <= wire::kBacklogWindows) {
     in_order_for_ = 0;
     progress_.reset();
   } else if (!progress_ || progress_->slices == 0) {
     progress_ = {.since = loop_.now()};
   }
+  const bool keeps_pace = progress_ && progress_->slices >= kBurstSlices &&
+                          progress_->slices * kSliceLength >= loop_.now() - progress_->since;
+  has_thin_link_ = behind > 1 && (has_thin_link_ || (keeps_pace && directory_.slow_after() == Directory::kLatestSlow));
   const Nanos pace = present_ ? kPaceToStayAhead : kPaceToGoAhead;
   const bool is_quick =
       progress_ && (progress_->slices - kBurstSlices) * kSliceLength >= (loop_.now() - progress_->since) * pace / 100;
@@ -195,6 +199,7 @@ void Dispatcher::dispatch_range(WindowId from, WindowId before, bool goes_ahead)
     // An outage may have left hours of lots with no span.
     if (window_of(slice) >= before || window_of(slice) > directory_.last_window()) break;
     if (overloaded && slices_in_flight == kMostSlicesInOverload && slice != last_in_flight) break;
+    if (has_thin_link_ && slices_in_flight >= kMostSlicesOnThinLink && slice != last_in_flight) break;
     if (present_ && !goes_ahead && slices_in_flight >= kMostSlicesBesidePresent && slice != last_in_flight) break;
     const wire::Span* span = directory_.span_of(window_of(slice));
     if (slice >= open_from_ && span != nullptr) {
