@@ -16,6 +16,8 @@ constexpr Nanos kMostLostGroundIfFull = 2 * kSecond;
 // Sources that all send a backlog at once fill the links' queues, and some then get nothing through for seconds. So a
 // job may lose as much ground as that backlog was long, up to this.
 constexpr Nanos kMostLostGroundInBacklog = 12 * kSecond;
+// Deliveries that have been getting slower for this long are past that burst, and show an overload.
+constexpr Nanos kLongestSinking = 16 * kSecond;
 constexpr Nanos kTrendTime = 2 * kSecond;
 // Deliveries seem quicker while later slices overtake those that have to be sent again.
 constexpr Nanos kLongestDip = 6 * kSecond;
@@ -74,7 +76,10 @@ void Pace::note(const Reading& reading) {
   const Nanos slowest = reading.strain.delay < kSlowDelivery
                             ? reading.strain.delay
                             : std::ranges::max(deliveries_, {}, &std::pair<Nanos, Nanos>::second).second;
+  const std::optional<Nanos> least_before = least_delivery_;
   note_backlog(slowest, blameless);
+  if (least_delivery_ != least_before || !least_delivery_) gained_at_ = reading.at;
+  sinks_ = reading.at - gained_at_ >= kLongestSinking && reading.strain.delay == slowest;
   // After an outage, the sources' backlog may take all that the cluster has, before any report gains on the present.
   const bool has_backlog = backlog_ > kMostLostGround && least_delivery_;
   const Nanos growth = has_backlog ? std::max<Nanos>(slowest - *least_delivery_, 0) : 0;
@@ -123,8 +128,8 @@ wire::Shed Pace::next(wire::Shed shed, WindowId window, bool may_pay) const {
                     : delay_ > 3 * kLongDelay / 2 ? 1
                     : delay_ > kLongDelay         ? std::max(kept - 1, 1)
                                                   : kept;
-  const Nanos most_lost =
-      std::clamp(grown_ ? 0 : backlog_, full_ ? kMostLostGroundIfFull : kMostLostGround, kMostLostGroundInBacklog);
+  const Nanos most_lost = std::clamp(grown_ || sinks_ ? 0 : backlog_, full_ ? kMostLostGroundIfFull : kMostLostGround,
+                                     kMostLostGroundInBacklog);
   // A short queue costs no answer its time, so it is left to drain unless it grows. What is left of the one that caused
   // the last step rises and falls by itself.
   const bool grows = delay_ > 2 * kQueueing && fall() < -kDraining && window - shed.raised >= kWaryWindows;

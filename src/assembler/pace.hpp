@@ -61,6 +61,8 @@ class Pace {
   // they take beyond that is lost ground.
   Nanos backlog_ = 0;
   std::optional<Nanos> least_delivery_;
+  Nanos gained_at_ = 0;  // when that last fell
+  bool sinks_ = false;   // that was long ago, and deliveries are still getting slower
   // A source's last delivery stays in the readings for seconds, though it may only have been cut off, and then ended.
   // So pressure lasts only while slow deliveries keep coming. These are the times of recent ones, about one a second.
   std::deque<Nanos> slow_deliveries_at_;

@@ -9,6 +9,8 @@ namespace {
 
 constexpr std::size_t kMaxBytesInFlight = 6 * kMiB;
 constexpr std::size_t kMaxPutsInFlight = 64;
+// A peer that takes a Put again may have room for few more. Each that it takes allows another.
+constexpr std::size_t kPutsAfterRefusal = 16;
 // A Put is a slice, unless that is very large. With more than a few seconds of them queued, a link that has little to
 // spare would carry only Puts whose time is up.
 constexpr std::size_t kMaxLargePutsInFlight = 16, kFewBytesInFlight = 256 * kKiB;
@@ -21,8 +23,8 @@ constexpr Nanos kLeastRest = 20 * kMillisecond, kLongestRest = 250 * kMillisecon
 bool PeerHealth::has_room(Nanos now) const {
   if (down || now < resting_until_) return false;
   if (rest_ > 0) return puts_.empty();  // a peer that turns Puts away is tried with one at a time
-  return bytes_in_flight_ < kMaxBytesInFlight &&
-         puts_.size() < (bytes_in_flight_ < kFewBytesInFlight ? kMaxPutsInFlight : kMaxLargePutsInFlight);
+  return bytes_in_flight_ < kMaxBytesInFlight && puts_.size() + puts_withheld_ < kMaxPutsInFlight &&
+         (bytes_in_flight_ < kFewBytesInFlight || puts_.size() < kMaxLargePutsInFlight);
 }
 
 void PeerHealth::call_returned(Nanos sent, bool answered) {
@@ -53,6 +55,7 @@ void PeerHealth::put_sent(Nanos now, std::size_t bytes) {
 void PeerHealth::put_returned(Nanos sent, Nanos now, std::size_t bytes, bool busy, Nanos slow_after) {
   if (!take_put(sent, bytes)) return;
   wants_offer_ = busy;
+  puts_withheld_ = busy ? kMaxPutsInFlight - kPutsAfterRefusal : std::max<std::size_t>(puts_withheld_, 1) - 1;
   rest_ = busy ? std::clamp(rest_ * 2, kLeastRest, kLongestRest) : 0;
   resting_until_ = now + rest_;
   slow_until_ = std::max(slow_until_, now - sent > slow_after ? now + kRememberSlow : resting_until_);

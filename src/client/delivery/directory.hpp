@@ -50,7 +50,7 @@ class PeerHealth {
 
   std::multiset<std::pair<Nanos, std::size_t>> puts_;  // when those in flight were sent, and their bytes
   Nanos written_off_before_ = std::numeric_limits<Nanos>::min();
-  std::size_t bytes_in_flight_ = 0;
+  std::size_t bytes_in_flight_ = 0, puts_withheld_ = 0;
   Nanos slow_until_ = 0, resting_until_ = 0, rest_ = 0, longest_put_ = 0, last_put_ = 0, returned_at_ = 0;
   bool wants_offer_ = false;
 };

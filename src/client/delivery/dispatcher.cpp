@@ -28,8 +28,9 @@ constexpr Nanos kPaceToGoAhead = 220, kPaceToStayAhead = 200;
 constexpr SliceId kBurstSlices = 10;
 // The present queues behind them, on the link and at the holders.
 constexpr int kMostSlicesBesidePresent = 16;
-// A link that is nearly full sends so many, and their third copies, within a Put's time.
-constexpr int kMostSlicesOnThinLink = 32;
+// A link that is nearly full sends so many, and their third copies, within a Put's time. More would time out in its
+// queue, and be sent again and again.
+constexpr int kMostSlicesOfBacklog = 32;
 constexpr std::size_t kMostBytesAhead = 2 * kMiB;  // in flight
 // A holder that has just started also refuses, for a moment.
 constexpr Nanos kLeastInOrder = 100 * kMillisecond, kLongestInOrder = 5 * kSecond;
@@ -160,9 +161,7 @@ std::optional<WindowId> Dispatcher::follow_present(WindowId open) {
   } else if (!progress_ || progress_->slices == 0) {
     progress_ = {.since = loop_.now()};
   }
-  const bool keeps_pace = progress_ && progress_->slices >= kBurstSlices &&
-                          progress_->slices * kSliceLength >= loop_.now() - progress_->since;
-  has_thin_link_ = behind > 1 && (has_thin_link_ || (keeps_pace && directory_.slow_after() == Directory::kLatestSlow));
+  catches_up_ = behind > (catches_up_ ? 1 : wire::kBacklogWindows);
   const Nanos pace = present_ ? kPaceToStayAhead : kPaceToGoAhead;
   const bool is_quick =
       progress_ && (progress_->slices - kBurstSlices) * kSliceLength >= (loop_.now() - progress_->since) * pace / 100;
@@ -187,6 +186,8 @@ void Dispatcher::dispatch_range(WindowId from, WindowId before, bool goes_ahead)
   int waiting = 0, slices_in_flight = 0;
   SliceId last_in_flight = 0;
   const bool overloaded = directory_.shed_of(stream_).raised != 0;
+  const bool is_untried = progress_ && progress_->slices < kBurstSlices;
+  const bool may_queue = catches_up_ && (is_untried || directory_.slow_after() == Directory::kLatestSlow);
   auto lot = from == 0 ? backlog_.lots().begin() : backlog_.lots().lower_bound({first_slice(from), 0});
   while (lot != backlog_.lots().end() && waiting < kMostWaitingLots) {
     const SliceId slice = lot->first.first;
@@ -199,7 +200,7 @@ void Dispatcher::dispatch_range(WindowId from, WindowId before, bool goes_ahead)
     // An outage may have left hours of lots with no span.
     if (window_of(slice) >= before || window_of(slice) > directory_.last_window()) break;
     if (overloaded && slices_in_flight == kMostSlicesInOverload && slice != last_in_flight) break;
-    if (has_thin_link_ && slices_in_flight >= kMostSlicesOnThinLink && slice != last_in_flight) break;
+    if (may_queue && slices_in_flight >= kMostSlicesOfBacklog && slice != last_in_flight) break;
     if (present_ && !goes_ahead && slices_in_flight >= kMostSlicesBesidePresent && slice != last_in_flight) break;
     const wire::Span* span = directory_.span_of(window_of(slice));
     if (slice >= open_from_ && span != nullptr) {

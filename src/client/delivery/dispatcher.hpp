@@ -78,8 +78,7 @@ class Dispatcher {
   StreamId stream_ = 0;
   wire::SourceId source_ = 0;
   SliceId open_from_ = 0;
-  // It can carry the job, but a backlog's Puts queue on it. Unless they are limited, they time out and are sent again.
-  bool has_thin_link_ = false;
+  bool catches_up_ = false;  // it has had a backlog, and is still behind
   std::optional<Progress> progress_;
   std::optional<Present> present_;
   Nanos in_order_until_ = 0, in_order_for_ = 0;
