@@ -15,15 +15,19 @@ A segment moves that point only if it is over 3 s late, and no later than the ou
 
 ## The library's queue
 
-With that alone, simulated links that were 40% and 55% full lost nothing. At 60% and 70% they still did, and were 21 s behind four minutes later. A peer may have 64 small Puts in flight, which then took over the 5 s that a Put has. Each time-out sent the slice again, and to the third holder, so the link never recovered. The library now keeps 48 slices of a backlog in flight, which a full link sends in 4.8 s.
+With that alone, simulated links that were 40% and 55% full lost nothing. At 60% and 70% they still did, and were 21 s behind four minutes later. A peer may have 64 small Puts in flight, which then took over the 5 s that a Put has. Each time-out sent the slice again, and to the third holder, so the link never recovered. Until it has caught up, the library now keeps only 32 slices in flight, unless its Puts have shown themselves to be quick.
 
 | tried | result |
 |---|---|
 | A limit only while over ten windows behind | At 70% it passed with 32 and 40, and failed with 24 and 36. We first took that for a matter of tuning. In fact the last ten seconds were sent at once, and the collapse began again. |
-| A limit only while the backlog shrinks | A collapse keeps it from shrinking, so the limit never began. |
-| **A limit until the source has caught up** | 24, 36, 40 and 48 all pass at 70%. |
+| A limit only once the backlog is seen to shrink | A collapse keeps it from shrinking, so the limit never began. |
+| A limit only once Puts are slow | The first burst still timed out, and one job in the tests shed needlessly. |
+| A limit on quick links too | It gained nothing there, and upset two tests of a backlog's cost. |
+| **A limit from the start, lifted while Puts are quick** | 24 to 48 all pass at 70%. |
 
-Under 48, a job on a link with half of what it needs began to shed later than `Overload.IsABacklogThatGoesOnGrowing` allows, as time-outs are part of what shows the peers that it loses ground.
+The limit showed that shedding had leant on the collapse. A job with a backlog may lose 12 s of ground, which takes 24 s on a link with half of what it needs, and only time-outs had made that 20. A job now also sheds once its deliveries have been getting slower for 16 s. With 12 s, a job shed whose sources had only stalled for six.
+
+It also changed the story of `Backlog.ASegmentIsNotSentAgainAndAgainToPeersThatAreFull`, which then failed in about half of our runs: a holder that had room for one Put was sent 64. After a prompt refusal it is now sent 16, and one more for each that it takes. Doing so after a time-out as well made an overloaded job shed 5 s later.
 
 A 0.6.0 library has no such limit. It gains from the deadline, but can still collapse on a link that is over half full.
 

@@ -68,7 +68,10 @@ TEST(ClusterAway, ExcusesNoSilenceFromBeforeOrAfterIt) {
   lose_events(windows, 13, 16, true);
   EXPECT_EQ(reports(windows), without);
   lose_events(windows, 10, 16, true);
-  EXPECT_EQ(reports(windows)[19]["objectives"][0]["breached_s"], 3);
+  const Json after = reports(windows)[19];
+  EXPECT_FALSE(after.contains("cluster_away"));
+  EXPECT_EQ(after["health"]["state"], without[12]["health"]["state"]);
+  EXPECT_EQ(after["verdict"]["kind"], without[12]["verdict"]["kind"]);
 }
 
 TEST(ClusterAway, ChangesNothingInAWindowThatHasAllItsEvents) {

@@ -3,6 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cluster/records.hpp"
 #include "early/lock_step_fixture.hpp"
 
 namespace holdup::peer {
@@ -387,6 +388,22 @@ TEST(EarlyAnswers, LeaveTheReportsAsTheyAreWithout) {
   EXPECT_EQ(without.total("windows_analysed_early"), 0);
   EXPECT_EQ(with.reports(10).size(), 10);
   EXPECT_EQ(with.reports(10), without.reports(10));
+}
+
+// The hello's window cannot be sealed, though every peer answers.
+TEST_F(Early, AnAnswerListsAProcessThatOnlyTheDisksKnowOf) {
+  declared = 0;
+  fates[5].finishes = 0.9;
+  fates[2].slow_from = 6;
+  launch();
+  at(0.85);
+  cut_off(5);
+  server.holds_up = [](const ledger::Transaction& each) {
+    return std::ranges::count(each.writes, cluster::keys::job("job"), &ledger::Write::key) > 0 ? 3600 * kSecond : 0;
+  };
+  for (const char* address : {"a", "b", "c"}) restart_with_its_disk(address);
+  at(11);
+  EXPECT_EQ(answer("c")["missing"], Json::parse(R"([{"worker":5,"reason":"late"}])"));
 }
 
 }  // namespace

@@ -9,7 +9,7 @@ namespace {
 
 constexpr std::size_t kMaxBytesInFlight = 6 * kMiB;
 constexpr std::size_t kMaxPutsInFlight = 64;
-// A peer that takes a Put again may have room for few more. Each that it takes allows another.
+// A peer that has turned a Put away at once may have room for few more. Each that it takes allows another.
 constexpr std::size_t kPutsAfterRefusal = 16;
 // A Put is a slice, unless that is very large. With more than a few seconds of them queued, a link that has little to
 // spare would carry only Puts whose time is up.
@@ -55,7 +55,8 @@ void PeerHealth::put_sent(Nanos now, std::size_t bytes) {
 void PeerHealth::put_returned(Nanos sent, Nanos now, std::size_t bytes, bool busy, Nanos slow_after) {
   if (!take_put(sent, bytes)) return;
   wants_offer_ = busy;
-  puts_withheld_ = busy ? kMaxPutsInFlight - kPutsAfterRefusal : std::max<std::size_t>(puts_withheld_, 1) - 1;
+  if (busy && now - sent <= slow_after) puts_withheld_ = kMaxPutsInFlight - kPutsAfterRefusal;
+  if (!busy && puts_withheld_ > 0) --puts_withheld_;
   rest_ = busy ? std::clamp(rest_ * 2, kLeastRest, kLongestRest) : 0;
   resting_until_ = now + rest_;
   slow_until_ = std::max(slow_until_, now - sent > slow_after ? now + kRememberSlow : resting_until_);
