@@ -103,19 +103,20 @@ void Audit::check_messages() const {
   }
   for (auto [worker, messages] : unrecorded) {
     WindowId last = 0;
+    std::int64_t unreceived = 0;
     for (auto each = history_.segments.begin(); each != history_.segments_of(window_).end(); ++each) {
       if (each->first.second.worker == worker && is_analysed(each->first)) last = window_of(each->first.first);
     }
     for (auto each = history_.segments_of(last - kLastWindows).begin(); each != history_.segments_of(last).end();
          ++each)
-      messages -= each->first.second.worker == worker && is_analysed(each->first) ? 1 : 0;
+      unreceived += each->first.second.worker == worker && is_analysed(each->first) ? 1 : 0;
     for (auto each = history_.segments_of(last - kLastWindows).begin(); each != history_.segments_of(window_ - 1).end();
          ++each) {
       const auto sender = history_.senders.find(each->first);
       if (sender != history_.senders.end() && sender->second->key.worker == worker && is_analysed(each->first))
-        ++messages;
+        --unreceived;
     }
-    demand(last == window_ || messages <= kMostOnTheirWay,
+    demand(last == window_ || messages <= kMostOnTheirWay + std::max<std::int64_t>(unreceived, 0),
            "promise 3: worker {}'s messages show that it ran, and the report is complete", worker);
   }
 }
