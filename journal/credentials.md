@@ -37,3 +37,52 @@ etcd reads its own certificate at each handshake, but its authorities only as it
 Callers on the first port check the authority and not the host, and etcd admits any client that the authority has signed. So a firm-wide authority would let any of the firm's servers pose as a peer. etcd can require one common name, but certificates for single hosts differ in it or have none, so that would split ordinary clusters. Instead `ca.pem` may hold an intermediate alone, which OpenSSL needed a flag for, and the manual says to use one.
 
 A fixed notice of 30 days would warn for good about certificates that live for a day, so it is the last fifth of a life that is shorter. I first made that a problem of the cluster, which is then Degraded. But scripts wait for Healthy between restarts, and would have been stuck for a month, so it is a warning beside Healthy.
+
+## One token in a file
+
+Outside programs present all of a file (1805), and the chart gives Prometheus the peers' own Secret.
+
+| option | why not, or why |
+|---|---|
+| One token in `reader/`, and two lines in `peer/` | It mends the manual's setup, and not the chart's. |
+| Give the chart a second Secret | Every installed chart would need a step, and `curl` reads `peer.token` too. |
+| Both tokens on one line, which peers split | It is no token, and a reader would present the new one before all peers had it. |
+| Further tokens in `ROLE.accepted` | Chosen. |
+
+That file has both tokens at steps 1 and 2, so the files of a step may arrive in any order. Step 3 empties it and does not delete it, because a copy over the old directory deletes nothing, and the old token would then stay good.
+
+## Each library is asked
+
+Twice a rule was added for what etcd cannot read (1400, 1401), and then two more cases stopped the cluster (1840). So I tried 47 kinds of file on the three libraries: OpenSSL 3.0, GnuTLS and etcd 3.4. Of those that OpenSSL's parser and chain check pass:
+
+| refused by | kinds |
+|---|---|
+| OpenSSL's handshake | an intermediate for clients only, keys on secp256k1 or Ed448 |
+| GnuTLS | a key that may not sign, an intermediate on a Brainpool curve, a key with a compressed point, an expired intermediate before its renewed copy in `peer.pem` |
+| Go | an intermediate for servers only, SHA-224, an RSA-PSS key, a PSS signature with a long salt, a critical constraint on directory names, an unrelated authority on secp256k1 |
+
+I would have guessed fewer than half. I had listed the compressed point as harmless, since the key is written again, but OpenSSL keeps the form that it read unless it is told.
+
+| option | why not, or why |
+|---|---|
+| Write Go's rules again | The table shows how many there are, and they change with the Go that built etcd. |
+| Try the files on the running member | It has one certificate for all its connections, and reads authorities only as it starts. |
+| Two scratch members | They need ports, a name that resolves here, and 64 MB of log each. |
+| One scratch etcd that is told to join a member which the peer plays | Chosen. It called after 35 ms, and never makes a log. On Unix sockets Go still checks the host's name, with no look-up. |
+
+A trial that cannot be held refuses nothing: a certificate that expires for want of `/dev/shm` would be the worse outage. For the same reason a peer whose certificate is out of date still starts, and takes its renewal.
+
+### The order of restarts
+
+A member used to restart after 30 s whether or not it could be spared. That was for an authority replaced in one step, where the first to restart is shut out by the others. Removing the rule alone would have left that cluster short of a member for good. Now the members tell each other what their etcd trusts and shows, and make the overlap themselves: both authorities, then the new certificate, then the new authority alone. The 30 s remain for one case, in which a restart is known to help: another member shows a certificate that only the new authorities cover, as when it was down through a rotation.
+
+## A job that distrusts the peers
+
+Its handshake fails before its greeting, so it paged as crashed (1811).
+
+| option | why not, or why |
+|---|---|
+| Excuse the jobs of a host whose handshakes fail | It would help old libraries too. But one forgotten process would hide the crash of any other job behind that address, and restarted peers do not know which jobs those are. |
+| Keep serving the old certificate | A peer cannot tell which to serve, and the old key may be why it was replaced. |
+| The job's name in the handshake's first message | Anyone who listens would learn the source's id, which is the proof that the caller is that job. |
+| A second connection that checks nothing, and carries only the name and source | Chosen. Only someone who poses as a peer learns them, and the peer's handling of a wrong token does the rest. |

@@ -118,8 +118,8 @@ void add_cells_to_jobs(const Call& call, Json& body) {
   std::ranges::for_each(body["jobs"], add);
   const auto answers = call.services.jobs_of_cells.get(cells);
   for (const cluster::CellState& cell : cells.others) {
-    if (answers->contains(cell.number)) {
-      std::ranges::for_each(answers->at(cell.number).at("jobs"), add);
+    if (answers->given.contains(cell.number)) {
+      std::ranges::for_each(answers->given.at(cell.number).at("jobs"), add);
       continue;
     }
     lacking.push_back(cell.number);
@@ -154,10 +154,11 @@ void add_cells_to_status(const Call& call, Json& body) {
   const auto answers = call.services.status_of_cells.get(cells);
   for (cluster::CellNumber number = 1; number <= count; ++number) {
     const cluster::CellState* other = cells.other(number);
-    if (number == cells.own || answers->contains(number)) {
-      add_cell_status(body, number, number == cells.own ? own : answers->at(number));
+    if (number == cells.own || answers->given.contains(number)) {
+      add_cell_status(body, number, number == cells.own ? own : answers->given.at(number));
     } else if (other != nullptr) {
-      body["problems"].insert(body["problems"].begin(), lost_cell(number));
+      const std::string failure = answers->failures.contains(number) ? answers->failures.at(number) : "";
+      body["problems"].insert(body["problems"].begin(), lost_cell(number, failure));
       body["cells"][number - 1]["answers"] = false;
       body["survives"] = {{"peers", 0}, {"zone", false}, {"text", "What that cell can survive is not known."}};
       for (const wire::Address& peer : other->peers) {

@@ -57,18 +57,21 @@ class CertificateCheck {
     SSL_CTX_set_cert_verify_callback(tls, verify, this);
     client.enable_server_certificate_verification(false);
   }
-  bool failed() const { return failed_; }
+  const std::string& failure() const { return failure_; }
 
  private:
   static int verify(X509_STORE_CTX* chain, void* check) {
     auto& self = *static_cast<CertificateCheck*>(check);
-    self.failed_ =
-        X509_verify_cert(chain) != 1 || !wire::certificate_names(*X509_STORE_CTX_get0_cert(chain), self.host_);
-    return self.failed_ ? 0 : 1;
+    const bool is_sound = X509_verify_cert(chain) == 1;
+    if (is_sound && wire::certificate_names(*X509_STORE_CTX_get0_cert(chain), self.host_)) return 1;
+    const int error = X509_STORE_CTX_get_error(chain);
+    self.failure_ = "is not from this authority, or not for this host";
+    if (error == X509_V_ERR_CERT_HAS_EXPIRED) self.failure_ = "has expired, or its authority has";
+    if (error == X509_V_ERR_CERT_NOT_YET_VALID) self.failure_ = "is not valid yet, by this machine's clock";
+    return 0;
   }
 
-  std::string host_;
-  bool failed_ = false;
+  std::string host_, failure_;
 };
 
 // httplib's own parser knows only IPv6 addresses without letters.
@@ -199,7 +202,7 @@ Client::Headers Client::call(const std::string& path, const std::string& body, P
   };
   const httplib::Result result = client.send(request);
   if (failure) std::rethrow_exception(failure);
-  if (check.failed()) throw Unreachable("its certificate is not from this authority, or not for this host");
+  if (!check.failure().empty()) throw Unreachable("its certificate " + check.failure());
   if (!result && !hung_up) {
     throw Unreachable(status == 0 ? describe(result.error(), url_.starts_with("https")) : "its answer broke off");
   }

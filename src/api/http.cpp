@@ -14,6 +14,7 @@
 
 #include "api/https.hpp"
 #include "api/windows.hpp"
+#include "wire/certificates.hpp"
 
 namespace holdup::api {
 namespace {
@@ -214,7 +215,7 @@ std::string lower_case(std::string text) {
 
 struct Listener::Impl {
   Handler handler;
-  std::shared_ptr<const wire::Secrets> first_secrets;
+  wire::Secrets first_secrets;
   std::optional<HttpsCertificates> certificates;
   MHD_Daemon* daemon = nullptr;
 };
@@ -230,13 +231,13 @@ Listener::Listener(const std::string& host, std::uint16_t port, const std::optio
       {MHD_OPTION_CONNECTION_MEMORY_LIMIT, kConnectionBytes},
   };
   if (credentials) {
-    const wire::Secrets& first = *(impl_->first_secrets = credentials->now());
+    const wire::Secrets& first = impl_->first_secrets = wire::rewritten(*credentials->now());
     flags |= MHD_USE_TLS;
     options.push_back({MHD_OPTION_HTTPS_MEM_CERT, 0, const_cast<char*>(first.certificate.c_str())});
     options.push_back({MHD_OPTION_HTTPS_MEM_KEY, 0, const_cast<char*>(first.key.c_str())});
     options.push_back({MHD_OPTION_NOTIFY_CONNECTION, reinterpret_cast<std::intptr_t>(HttpsCertificates::on_connection),
                        &impl_->certificates.emplace(*credentials)});
-    options.push_back({MHD_OPTION_HTTPS_PRIORITIES, 0, const_cast<char*>("NORMAL:-VERS-TLS1.0:-VERS-TLS1.1")});
+    options.push_back({MHD_OPTION_HTTPS_PRIORITIES, 0, const_cast<char*>(kHttpsPriorities)});
   }
   options.push_back({MHD_OPTION_LISTEN_SOCKET, listen_on(host, port)});
   options.push_back({MHD_OPTION_END});

@@ -10,6 +10,12 @@ struct gnutls_certificate_credentials_st;
 
 namespace holdup::api {
 
+// The versions of TLS that are served, as GnuTLS spells them.
+inline constexpr const char* kHttpsPriorities = "NORMAL:-VERS-TLS1.0:-VERS-TLS1.1";
+
+// Throws Error unless HTTPS could be served with these.
+void try_https(const wire::Secrets& secrets);
+
 // Gives each new connection of a daemon the peer's present certificate. The daemon itself reads one only as it starts.
 class HttpsCertificates {
  public:

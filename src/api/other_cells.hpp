@@ -15,7 +15,10 @@ inline constexpr const char* kCellMark = "cell";
 // The other cells' answers to one request. Thread-safe. However many callers there are, it asks only so often.
 class OtherCells {
  public:
-  using Answers = std::map<cluster::CellNumber, Json>;  // without those that gave none
+  struct Answers {
+    std::map<cluster::CellNumber, Json> given;
+    std::map<cluster::CellNumber, std::string> failures;  // of the others: how a peer's call failed, if one ended
+  };
 
   OtherCells(std::string path, std::chrono::milliseconds fresh_for, std::optional<wire::Credentials> credentials)
       : path_(std::move(path)), fresh_for_(fresh_for), credentials_(std::move(credentials)) {}
@@ -32,6 +35,6 @@ class OtherCells {
 };
 
 // In words that begin a sentence.
-std::string lost_cell(cluster::CellNumber cell);
+std::string lost_cell(cluster::CellNumber cell, const std::string& failure = "");
 
 }  // namespace holdup::api

@@ -55,9 +55,15 @@ std::vector<std::string> problems(const peer::Status& status) {
 
 // What will need an operator, though the cluster is healthy.
 std::vector<std::string> warnings(const Call& call) {
-  if (!call.services.credentials) return {};
-  const std::string problem = health_of(*call.services.credentials, call.status.self, std::time(nullptr)).problem;
-  return problem.empty() ? std::vector<std::string>() : std::vector{problem};
+  std::vector<std::string> found;
+  // This peer may be cut off, and so not among the peers.
+  const auto& credentials = call.services.credentials;
+  const std::string own = credentials ? health_of(*credentials, call.status.self, std::time(nullptr)).problem : "";
+  if (!own.empty()) found.push_back(own);
+  for (const peer::PeerState& peer : call.status.peers) {
+    if (!peer.warning.empty() && (own.empty() || peer.address != call.status.self)) found.push_back(peer.warning);
+  }
+  return found;
 }
 
 std::vector<std::string> refusals(const peer::Status& status) {

@@ -1,5 +1,7 @@
 #include "assembler/janitor.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "assembler/capacity.hpp"
@@ -20,6 +22,7 @@ constexpr std::size_t kMaxFinishedJobs = 1024;
 // Of the ledger's memory. Their last reports are in etcd, and twice in each peer.
 constexpr std::size_t kFinishedJobsPart = 8;
 constexpr std::size_t kKeysOfAJob = 8;
+constexpr std::size_t kFailuresForWarning = 15;
 
 void erase(std::vector<ledger::Transaction>& transactions, std::string key) {
   if (transactions.empty() || transactions.back().writes.size() == kMaxDeletes) transactions.emplace_back();
@@ -43,10 +46,21 @@ wire::Task<> Janitor::sweep() {
         std::vector<wire::Task<bool>> commits;
         for (ledger::Transaction& transaction : (this->*chore)()) commits.push_back(commit(std::move(transaction)));
         const std::vector<bool> applied = co_await wire::gather(context_.loop, std::move(commits), kTrimsAtOnce);
+        note_outcomes(applied);
         more = chore == &Janitor::expire_jobs && !applied.empty() && applied.front();
       }
     }
   }
+}
+
+// A deletion may lose a race with a change to its record, and the next sweep repeats it.
+void Janitor::note_outcomes(const std::vector<bool>& applied) {
+  const auto failed = static_cast<std::size_t>(std::ranges::count(applied, false));
+  context_.counters.deletions_failed += failed;
+  if (failed < applied.size()) failures_in_a_row_ = 0;
+  if (failed > 0 && failed == applied.size() && ++failures_in_a_row_ % kFailuresForWarning == 0)
+    spdlog::warn("the ledger has confirmed none of the last {} deletions of old records, so it grows",
+                 failures_in_a_row_);
 }
 
 Janitor::Transactions Janitor::trim_jobs() const {

@@ -13,11 +13,13 @@ class Janitor {
   using Transactions = std::vector<ledger::Transaction>;  // which may be applied in any order
 
   wire::Task<> sweep();
+  void note_outcomes(const std::vector<bool>& applied);
   Transactions trim_jobs() const;
   Transactions trim_spans() const;
   Transactions expire_jobs() const;
 
   cluster::Context& context_;
+  std::size_t failures_in_a_row_ = 0;
   wire::Scope scope_;
 };
 

@@ -24,7 +24,9 @@ struct Rotation {
 // The peers come first, and among their files the authority, so that nothing is presented before it is accepted.
 void hand_out(const fs::path& directory, const CredentialFiles& files) {
   const std::vector<std::pair<const char*, std::vector<const char*>>> roles{
-      {"peer", {"ca.pem", "peer.key", "peer.pem", "source.token", "reader.token", "peer.token"}},
+      {"peer",
+       {"ca.pem", "peer.key", "peer.pem", "source.accepted", "reader.accepted", "peer.accepted", "source.token",
+        "reader.token", "peer.token"}},
       {"job", {"ca.pem", "source.token"}},
       {"reader", {"ca.pem", "reader.token"}}};
   for (const auto& [role, names] : roles) {
@@ -60,6 +62,10 @@ void require_own_authority(const wire::Secrets& secrets) {
     throw Error("the peers' certificate is from your own authority, so ask that for a new one");
 }
 
+std::string accepted_beside(const std::string& token_file) {
+  return fs::path(token_file).replace_extension("accepted");
+}
+
 Rotation plan_rotation(const fs::path& directory, bool with_authority, const std::vector<std::string>& more_hosts) {
   const wire::Secrets secrets = secrets_in(directory);
   if (with_authority) require_own_authority(secrets);
@@ -69,20 +75,26 @@ Rotation plan_rotation(const fs::path& directory, bool with_authority, const std
     if (name == "ca.key") continue;
     std::string& old = rotation.old_files[name] = ledger::read_file(directory / "peer" / name);
     if (!old.ends_with('\n')) old += '\n';
+    const fs::path accepted = directory / "peer" / accepted_beside(name);
+    if (!name.ends_with(".token") || !fs::exists(accepted)) continue;
+    for (const std::string& token : wire::tokens_in(ledger::read_file(accepted))) old += token + '\n';
   }
   return rotation;
 }
 
+// Prometheus and other programs present all of a token's file, so that has one token. No step deletes a file, since a
+// copy over the old directory would not.
 CredentialFiles files_of_step(const Rotation& rotation, int step) {
   CredentialFiles files;
   for (const auto& [name, old] : rotation.old_files) {
     const std::string& fresh = rotation.new_files.at(name);
-    if (name == "peer.pem" || name == "peer.key") {
-      files[name] = step == 1 ? old : fresh;
-    } else if (step == 3) {
-      files[name] = fresh;
+    if (name.ends_with(".token")) {
+      files[name] = step == 1 ? wire::tokens_in(old).at(0) + '\n' : fresh;
+      files[accepted_beside(name)] = "# Peers also accept any tokens below.\n" + (step < 3 ? old + fresh : "");
+    } else if (name == "ca.pem") {
+      files[name] = step < 3 ? old + fresh : fresh;
     } else {
-      files[name] = step == 1 || name == "ca.pem" ? old + fresh : fresh + old;
+      files[name] = step == 1 ? old : fresh;
     }
   }
   return files;

@@ -97,7 +97,7 @@ bool run_boot(const Options& options, const MemoryBudget& memory) {
     sem_post(&interrupted);
   };
   const auto credentials = wire::Credentials::load(options.credentials);
-  const std::jthread credential_watch = watch_credentials(credentials);
+  const CredentialWatch credential_watch(credentials, options.address);
   const wire::Endpoint http = wire::endpoint(options.address, wire::Port::http);
   const std::string bind_host = options.bind_host.empty() ? http.host : options.bind_host;
 
@@ -135,6 +135,10 @@ bool run_boot(const Options& options, const MemoryBudget& memory) {
     const ledger::ServiceStatus status = ledger->status();
     return status.is_member && !status.voting ? status.state : "";
   };
+  const auto credentials_warning = [&] {
+    const std::string of_peer = credential_watch.warning(), of_member = ledger->status().warning;
+    return of_peer.empty() && !of_member.empty() ? options.address + " " + of_member : of_peer;
+  };
   const store::DiskProbe probe(*directory);
   CpuMeter meter;
   const auto present = std::make_shared<api::Present>();
@@ -146,6 +150,7 @@ bool run_boot(const Options& options, const MemoryBudget& memory) {
                    .start_again = start_again,
                    .member_votes = [&ledger] { return ledger->status().voting; },
                    .disk_passes_probe = [&probe] { return probe.passes(); },
+                   .warning = credentials_warning,
                    .zone = options.zone,
                    .tolerate = options.tolerate,
                    .split = options.split,

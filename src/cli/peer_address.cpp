@@ -71,7 +71,6 @@ void check_spelling(const wire::Address& address, const std::vector<wire::Addres
 
 void check_peer_address(const wire::Address& address, const std::vector<wire::Address>& founders,
                         const std::optional<wire::Credentials>& credentials) {
-  if (credentials) credentials->require_host(wire::endpoint(address).host);
   if (a_peer_answers_at(address, credentials) || a_founder_still_hears_from(address, founders, credentials)) {
     throw Error(fmt::format("a peer is already running at {}: stop it, or give this one its own --address", address));
   }

@@ -16,7 +16,7 @@ struct Counters {
   std::uint64_t segments_late = 0, segments_invalid = 0, segments_deferred = 0;
   std::uint64_t segments_copied = 0, segments_fetched = 0, pulls = 0;
   std::uint64_t windows_sealed = 0, reports_published = 0, questions_hedged = 0;
-  std::uint64_t windows_unanalysed = 0, slices_shed = 0;
+  std::uint64_t windows_unanalysed = 0, slices_shed = 0, deletions_failed = 0;
   std::uint64_t slices_loaded = 0, windows_analysed = 0, windows_analysed_early = 0;
 };
 

@@ -4,10 +4,9 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
-#include <sstream>
-
 #include "base/limits.hpp"
 #include "ledger/checked_file.hpp"
+#include "ledger/etcd_program.hpp"
 #include "wire/address.hpp"
 #include "wire/issuer.hpp"
 
@@ -25,7 +24,6 @@ constexpr const char* kRestoredMark = "restored";
 constexpr const char* kRosterFile = "roster";
 constexpr std::string_view kScheme = "https://";
 constexpr int kRosterFormat = 1;
-constexpr std::chrono::seconds kVersionPatience{30};
 // Go's monitor thread naps for 20 µs at a time whenever anything runs, which would be a third of etcd's wake-ups.
 constexpr Nanos kTimerSlack = kMillisecond;
 
@@ -35,31 +33,13 @@ const fs::path& make_private(const fs::path& directory) {
   return directory;
 }
 
-std::string find_etcd(const ServiceOptions& options) {
-  const char* path = std::getenv("PATH");
-  std::istringstream directories(options.search_path.value_or(path != nullptr ? path : "/usr/bin"));
-  for (std::string directory; std::getline(directories, directory, ':');) {
-    const fs::path program = fs::path(directory) / "etcd";
-    if (access(program.c_str(), X_OK) == 0) return fs::absolute(program);
-  }
-  throw Error("the ledger needs etcd, which is not on the PATH: install the package etcd-server");
-}
-
-// Nothing is inherited: not ETCD_* settings, nor a proxy. The last is needed where etcd doubts the architecture.
-std::vector<std::string> etcd_environment() { return {"GOMAXPROCS=2", "GOGC=50", "ETCD_UNSUPPORTED_ARCH=arm64"}; }
-
 wire::Address move_port(const wire::Address& address, int by) {
   return fmt::format("{}:{}", address.substr(0, address.rfind(':')), wire::endpoint(address).port + by);
 }
 
 // Without credentials etcd is on loopback, where a certificate that nobody trusts keeps browsers out.
 std::vector<std::string> tls_flags(const MemberSecrets* secrets, const EtcdVersion& version) {
-  if (secrets == nullptr) return {"--peer-auto-tls"};
-  return {"--peer-client-cert-auth", "--peer-trusted-ca-file=" + secrets->path(MemberSecrets::kAuthority),
-          "--peer-cert-file=" + secrets->path(MemberSecrets::kCertificate),
-          "--peer-key-file=" + secrets->path(MemberSecrets::kKey),
-          // It would match the caller's IP address against the certificate, which names hosts that may move.
-          fmt::format("--{}peer-skip-client-san-verification", version < EtcdVersion{3, 6, 0} ? "experimental-" : "")};
+  return secrets == nullptr ? std::vector<std::string>{"--peer-auto-tls"} : secrets->flags(version);
 }
 
 // etcd would make one with a P-521 key, whose handshakes every few seconds cost a fifth of an idle member's CPU.
@@ -85,7 +65,7 @@ void mark_restored(const fs::path& directory) { replace_file(directory / kRestor
 Member::Member(ServiceOptions options)
     : options_(std::move(options)),
       directory_(open_path(make_private(options_.directory), O_DIRECTORY)),
-      secrets_(options_.credentials ? std::make_unique<MemberSecrets>(*options_.credentials) : nullptr) {}
+      secrets_(options_.credentials ? std::make_shared<MemberSecrets>(*options_.credentials->now()) : nullptr) {}
 
 std::string Member::socket() const { return fmt::format("/proc/self/fd/{}/{}", directory_.number(), kSocket); }
 
@@ -99,7 +79,7 @@ void Member::save(const Roster& roster) const {
 }
 
 std::string Member::check_runnable() const {
-  find_etcd(options_);
+  find_etcd(options_.search_path);
   const wire::Endpoint own = wire::endpoint(options_.self, wire::Port::ledger_peers);
   const std::string& host = options_.bind_host.empty() ? own.host : options_.bind_host;
   if (!options_.credentials && !wire::is_loopback(host)) {
@@ -109,17 +89,7 @@ std::string Member::check_runnable() const {
 }
 
 EtcdVersion Member::check_program(const EtcdVersion& ledger) const {
-  constexpr std::string_view kLabel = "etcd Version: ";
-  const std::string program = find_etcd(options_);
-  const ChildProcess asked({{program, "--version"}, etcd_environment()});
-  const auto deadline = std::chrono::steady_clock::now() + kVersionPatience;
-  while (!asked.exit() && std::chrono::steady_clock::now() < deadline)
-    std::this_thread::sleep_for(std::chrono::milliseconds(2));
-  const std::string said = asked.exit().value_or(ChildProcess::Exit{}).first_lines;
-  const std::size_t label = said.find(kLabel);
-  if (label == std::string::npos)
-    throw Error(fmt::format("`{} --version` does not give a version: {:?}", program, said));
-  const EtcdVersion version = EtcdVersion::parse(said.substr(label + kLabel.size()));
+  const EtcdVersion version = ask_version(find_etcd(options_.search_path));
   check_version(version, ledger);
   return version;
 }
@@ -175,10 +145,6 @@ void Member::count_log(bool promoted) const {
   check_call(fsync(directory_.number()), "sync " + options_.directory.string());
 }
 
-void Member::follow_credentials() const {
-  if (secrets_) secrets_->follow();
-}
-
 std::unique_ptr<ChildProcess> Member::launch(const std::vector<wire::Address>& members,
                                              std::optional<std::uint64_t> founding, bool alone) const {
   std::vector<std::string> cluster;
@@ -186,7 +152,7 @@ std::unique_ptr<ChildProcess> Member::launch(const std::vector<wire::Address>& m
   for (const wire::Address& member : members) cluster.push_back(member + "=" + member_url(member));
   const int port = wire::endpoint(options_.self, wire::Port::ledger_peers).port;
   std::vector<std::string> argv = {
-      find_etcd(options_), "--name=" + options_.self, fmt::format("--data-dir={}", kData),
+      find_etcd(options_.search_path), "--name=" + options_.self, fmt::format("--data-dir={}", kData),
       fmt::format("--listen-client-urls=unix://{}", kSocket), fmt::format("--advertise-client-urls=unix://{}", kSocket),
       fmt::format("--listen-peer-urls={}{}:{}", kScheme, check_runnable(), port),
       "--initial-advertise-peer-urls=" + member_url(options_.self),

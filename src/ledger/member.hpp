@@ -52,8 +52,8 @@ class Member {
   // A learner's log counts from before it asks to be promoted, and is `unpromoted` until it knows that it has been.
   void count_log(bool promoted) const;
 
-  // Has etcd's next handshakes use the peer's present credentials. It does not block, and is for one thread alone.
-  void follow_credentials() const;
+  // Null without credentials.
+  std::shared_ptr<MemberSecrets> secrets() const { return secrets_; }
   // Runs etcd on the log that is there. With none, it founds a ledger given a `founding` number, or else joins one.
   // `alone`, it keeps all of the log and drops every other member.
   std::unique_ptr<ChildProcess> launch(const std::vector<wire::Address>& members, std::optional<std::uint64_t> founding,
@@ -62,7 +62,7 @@ class Member {
  private:
   ServiceOptions options_;
   Descriptor directory_;
-  std::unique_ptr<MemberSecrets> secrets_;  // null without credentials
+  std::shared_ptr<MemberSecrets> secrets_;
 };
 
 }  // namespace holdup::ledger

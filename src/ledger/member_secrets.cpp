@@ -4,6 +4,8 @@
 #include <fmt/core.h>
 #include <sys/mman.h>
 
+#include "wire/certificates.hpp"
+
 namespace holdup::ledger {
 namespace {
 
@@ -18,22 +20,24 @@ Descriptor file_in_memory(std::string_view bytes) {
 
 }  // namespace
 
-MemberSecrets::MemberSecrets(wire::Credentials credentials) : credentials_(std::move(credentials)) {
-  for (Descriptor& file : files_) file = file_in_memory("");
-  follow();
+MemberSecrets::MemberSecrets(const wire::Secrets& secrets) {
+  const wire::Secrets plain = wire::rewritten(secrets);
+  files_ = {file_in_memory(plain.authority), file_in_memory(plain.certificate), file_in_memory(plain.key)};
+}
+
+std::vector<std::string> MemberSecrets::flags(const EtcdVersion& version) const {
+  return {"--peer-client-cert-auth", "--peer-trusted-ca-file=" + path(kAuthority),
+          "--peer-cert-file=" + path(kCertificate), "--peer-key-file=" + path(kKey),
+          // It would match the caller's IP address against the certificate, which names hosts that may move.
+          fmt::format("--{}peer-skip-client-san-verification", version < EtcdVersion{3, 6, 0} ? "experimental-" : "")};
 }
 
 std::string MemberSecrets::path(File file) const {
   return fmt::format("/proc/{}/fd/{}", std::filesystem::read_symlink("/proc/self").string(), files_.at(file).number());
 }
 
-void MemberSecrets::follow() {
-  std::shared_ptr<const wire::Secrets> now = credentials_.now();
-  if (now == written_) return;
-  const std::array fresh{file_in_memory(now->authority), file_in_memory(now->certificate), file_in_memory(now->key)};
-  for (int file = 0; file < kFiles; ++file)
-    check_call(dup3(fresh.at(file).number(), files_.at(file).number(), O_CLOEXEC), "keep credentials for etcd");
-  written_ = std::move(now);
+void MemberSecrets::replace(File file, std::string_view text) {
+  check_call(dup3(file_in_memory(text).number(), files_.at(file).number(), O_CLOEXEC), "keep credentials for etcd");
 }
 
 }  // namespace holdup::ledger

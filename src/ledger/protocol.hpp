@@ -185,6 +185,18 @@ struct Inspect : PeerRequest<51> {
   };
 };
 
+// What a member's etcd runs with, or would start with, as PEM.
+struct Trust {
+  std::string authorities, certificate;
+  bool votes = false;
+  MSGPACK_DEFINE(authorities, certificate, votes)
+};
+
+struct AskTrust : PeerRequest<52> {
+  MSGPACK_DEFINE()
+  using Reply = Trust;
+};
+
 }  // namespace holdup::ledger
 
 MSGPACK_ADD_ENUM(holdup::ledger::Order)

@@ -31,6 +31,7 @@ struct ServiceStatus {
   std::string state;    // in words, such as "rejoining as a learner"
   std::string refusal;  // why this peer takes no part in the ledger that it has found, if it does not
   int pid = 0;          // of the member's process
+  std::string warning;  // about the member's credentials, in words that follow the peer's name
 };
 
 // The real Ledger. Three or five peers each run and supervise an etcd member, which dies with them; the others go

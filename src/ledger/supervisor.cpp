@@ -73,7 +73,10 @@ Supervisor::Supervisor(const ServiceOptions& options, wire::Loop& loop, wire::Ne
       gossip_(options.self, options.founders, saved_home_ != 0 ? saved_home_ : saved_roster_.ledger, saved_roster_,
               std::bind_front(&Supervisor::standing, this), loop, network, router),
       links_(options.self, std::bind_front(&Supervisor::fellow_voters, this),
-             std::bind_front(&Supervisor::able_to_vote, this), loop, network, router) {
+             std::bind_front(&Supervisor::able_to_vote, this), loop, network, router),
+      renewal_(
+          options.self, options.credentials, member_->secrets(), [this] { return roster().members; },
+          [this] { return status().voting; }, loop, network, router) {
   if (roster().has(options_.self)) {
     member_->check_program();
     await_runnable(*member_);
@@ -95,7 +98,8 @@ ServiceStatus Supervisor::status() const {
           .leader = voting && leader_,
           .state = voting || !state_.starts_with("voting") ? state_ : "waiting to hear from the others",
           .refusal = refusal_,
-          .pid = process_ ? process_->pid() : 0};
+          .pid = process_ ? process_->pid() : 0,
+          .warning = renewal_.warning()};
 }
 
 wire::Task<> Supervisor::settle(LedgerId ledger, wire::Address at) {
@@ -134,7 +138,6 @@ wire::Task<> Supervisor::keep_supervising() {
     co_await wire::tick(loop_, kStep);
     if (loop_.now() - slept_at > kSecond) excused_at_ = loop_.now();  // it was this process that stood still
     try {
-      member_->follow_credentials();
       if (!*busy_) co_await supervise();
       if (saved_roster_ == roster() || saved_home_ == 0 || roster().ledger != saved_home_) continue;
       const Roster latest = roster();
@@ -376,9 +379,8 @@ wire::Task<Done> Supervisor::serve(CheckRunnable request) {
 wire::Task<> Supervisor::launch(Stage stage, std::vector<wire::Address> members, std::optional<std::uint64_t> founding,
                                 bool alone) {
   auto start = [members, founding, alone](const Member& member) { return member.launch(members, founding, alone); };
-  trusted_ = authorities();
-  member_->follow_credentials();
-  distrusting_since_.reset();
+  renewal_.before_start();
+  shutting_out_since_.reset();
   process_ = co_await on_disk(std::move(start));
   stage_ = stage;
   excused_at_ = loop_.now();
@@ -387,17 +389,18 @@ wire::Task<> Supervisor::launch(Stage stage, std::vector<wire::Address> members,
   halts_since_start_ = 0;
 }
 
-std::string Supervisor::authorities() const {
-  return options_.credentials ? options_.credentials->now()->authority : "";
-}
-
-// etcd reads its own certificate at each handshake, but its authorities only as it starts. A restart in place is safe,
-// as this life of the peer has written the disk. If the old authority was dropped at once, the first member to restart
-// is shut out and the others are never spare, so they do not wait for good.
+// A restart in place is safe, as this life of the peer has written the disk. It waits until all the others vote, unless
+// one of them cannot because this member distrusts it.
 wire::Task<> Supervisor::restart_for_authorities() {
   constexpr Nanos kLongestWait = 30 * kSecond;
-  if (!distrusting_since_) distrusting_since_ = loop_.now();
-  if (loop_.now() - *distrusting_since_ < kLongestWait && !co_await may_rest()) co_return;
+  shutting_out_since_ = renewal_.lets_one_in() ? shutting_out_since_.value_or(loop_.now()) : std::optional<Nanos>();
+  if (!renewal_.others_vote() && !shutting_out_since_) co_return;
+  const bool is_overdue = shutting_out_since_ && loop_.now() - *shutting_out_since_ >= kLongestWait;
+  if (!is_overdue && !co_await may_rest()) co_return;
+  if (!renewal_.needs_restart() || (!renewal_.others_vote() && !shutting_out_since_)) {
+    resting_until_ = 0;
+    co_return;
+  }
   const std::vector<wire::Address> fellows = fellow_voters();
   if (leader_) {
     const Gossip::Sighting sighting = co_await gossip_.probe(fellows);
@@ -414,6 +417,7 @@ wire::Task<> Supervisor::restart_for_authorities() {
 
 wire::Task<> Supervisor::stop() {
   frontend_.detach();
+  renewal_.note_stop();
   leader_ = false;
   stage_ = Stage::stopped;
   if (!process_) co_return;
@@ -441,7 +445,10 @@ wire::Task<> Supervisor::notice_exit() {
   const ChildProcess::Exit exit = *process_->exit();
   last_exit_ = fmt::format("etcd {} (see {})", exit.describe(), member_->log_path().string());
   report("stopped");
-  if (exit.signal == 0) ++failed_starts_;
+  if (exit.signal == 0) {
+    ++failed_starts_;
+    renewal_.note_failure();
+  }
   co_await stop();
 }
 

@@ -7,7 +7,7 @@
 //
 // It pauses, deposes, defragments or stops a voter only on the word of the others that they are a quorum without it.
 // The exceptions are a member whose database is damaged, and one of a ledger that should never have been founded,
-// and one that has long waited to be restarted for a new authority.
+// and one that shuts another out until it is restarted for a new authority.
 #pragma once
 
 #include "ledger/coordinator.hpp"
@@ -15,6 +15,7 @@
 #include "ledger/links.hpp"
 #include "ledger/member.hpp"
 #include "ledger/office.hpp"
+#include "ledger/renewal.hpp"
 
 namespace holdup::ledger {
 
@@ -62,7 +63,6 @@ class Supervisor {
   void limit_dead_connections();
   wire::Task<bool> may_rest();
   wire::Task<> defragment(bool urgent);
-  std::string authorities() const;
   wire::Task<> restart_for_authorities();
   wire::Task<> keep_checking_alive();
   wire::Task<> keep_inspecting();
@@ -101,6 +101,7 @@ class Supervisor {
   Coordinator coordinator_;
   Gossip gossip_;
   Links links_;
+  Renewal renewal_;
 
   Stage stage_ = Stage::stopped;
   MemberId learner_id_ = 0;
@@ -109,8 +110,7 @@ class Supervisor {
   Nanos learner_fed_at_ = 0;                         // when that last changed
   bool learner_starved_ = false;                     // it was stopped for that reason
   std::optional<Nanos> awaiting_learner_since_;
-  std::string trusted_;  // the authorities that `process_` was started with
-  std::optional<Nanos> distrusting_since_;
+  std::optional<Nanos> shutting_out_since_;
   bool leader_ = false;
   bool connections_limited_ = false;  // of `process_`
   bool restoring_ = member_->is_marked_restored();

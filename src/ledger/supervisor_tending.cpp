@@ -76,6 +76,7 @@ wire::Task<> Supervisor::tend() {
   coordinator_.saw_quorum();
   excused_at_ = loop_.now();
   failed_starts_ = rejoins_ = 0;
+  renewal_.note_voting();
   last_exit_.clear();
   if (loop_.now() < next_tending_at_) co_return;
   next_tending_at_ = loop_.now() + kTendEvery;
@@ -112,7 +113,7 @@ wire::Task<> Supervisor::tend() {
   }
   gossip_.adopt(survey.roster);
   co_await hand_over_if_sluggish();
-  if (trusted_ != authorities()) co_await restart_for_authorities();
+  if (renewal_.needs_restart()) co_await restart_for_authorities();
 }
 
 // All members need to at about the same time. So each first says that it will rest, and gives way if another does too.

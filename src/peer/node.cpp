@@ -53,6 +53,7 @@ std::vector<Counter> name_counters(const cluster::Counters& counters, const stor
       {"reports_published", "Reports that this peer committed.", counters.reports_published},
       {"windows_unanalysed", "Those of them whose events it could only count.", counters.windows_unanalysed},
       {"slices_shed", "Slices that its reports went without, under overload.", counters.slices_shed},
+      {"deletions_failed", "Deletions of old records that the ledger did not confirm.", counters.deletions_failed},
       {"questions_hedged", "Questions put to a second holder as the first was slow.", counters.questions_hedged},
       {"slices_loaded", "Slices read for analysis. All peers together need ten a window.", counters.slices_loaded},
       {"windows_analysed", "Windows whose analysis this peer began.", counters.windows_analysed},
@@ -69,6 +70,7 @@ struct Node::Impl {
         reports(reports),
         member_trouble(options.member_trouble),
         ledger_refusal(options.ledger_refusal),
+        warning(options.warning),
         member_votes(options.member_votes),
         disk_passes_probe(options.disk_passes_probe),
         context(options.address, loop, network, router, ledger, options.memory, options.crash_file),
@@ -126,6 +128,7 @@ struct Node::Impl {
       if (written_bytes.size() > kPaceSamples) written_bytes.pop_front();
       co_await wire::sleep(context.loop, kReviewEvery);
       cluster::Health& health = context.roll.own_health();
+      health.warning = warning();
       health.fails_probe = !disk_passes_probe();
       health.unread_logs = segments.has_unread_logs();
       health.why_not_ready = why_not_ready();
@@ -156,7 +159,8 @@ struct Node::Impl {
         .zone = record.zone,
         .votes = health.votes,
         .disk_failed = reported && !health.disk_works(),
-        .awaits_pins = health.awaits_pins};
+        .awaits_pins = health.awaits_pins,
+        .warning = health.warning};
   }
 
   // Only the peer whose turn it is knows whom a seal waits for. But all can tell this, and no list of peers shows it.
@@ -208,7 +212,7 @@ struct Node::Impl {
 
   store::SegmentStore& segments;
   store::ReportStore& reports;
-  std::function<std::string()> member_trouble, ledger_refusal;
+  std::function<std::string()> member_trouble, ledger_refusal, warning;
   std::function<bool()> member_votes, disk_passes_probe;
   bool was_enrolled = false;
   cluster::Context context;

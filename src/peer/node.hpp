@@ -37,7 +37,8 @@ class Node {
     std::function<bool()> member_votes = [] { return false; };
     // Whether the disk works, as far as something other than the stores can tell.
     std::function<bool()> disk_passes_probe = [] { return true; };
-    std::string zone;  // these two as in cluster::PeerRecord
+    std::function<std::string()> warning = [] { return ""; };  // as in PeerState
+    std::string zone;                                          // these two as in cluster::PeerRecord
     int tolerate = 1;
     assembler::SplitRule split;
     bool early_answers = true;

@@ -32,6 +32,7 @@ struct PeerState {
   bool votes = false;        // in the ledger, by its own word
   bool disk_failed = false;  // or it hangs
   bool awaits_pins = false;  // as in PinState
+  std::string warning;       // what will need an operator though the peer works, as a sentence that names it
 };
 
 // What a peer has found of the cluster's pinned incidents.

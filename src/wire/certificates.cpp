@@ -1,14 +1,15 @@
 #include "wire/certificates.hpp"
 
 #include <arpa/inet.h>
+#include <openssl/core_names.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
+#include <algorithm>
 #include <array>
 
 #include "base/error.hpp"
-#include "base/parse.hpp"
 #include "wire/address.hpp"
 
 namespace holdup::wire {
@@ -27,6 +28,63 @@ std::time_t seconds_of(const ASN1_TIME* time) {
 }
 
 std::string path_of(const Secrets& secrets, const char* name) { return secrets.directory / name; }
+
+template <class Write, class... Arguments>
+std::string written_by(Write write, Arguments... arguments) {
+  const Owned<BIO> memory(BIO_new(BIO_s_mem()), BIO_free_all);
+  if (!memory || write(memory.get(), arguments...) <= 0) throw Error("OpenSSL could not write the credentials");
+  char* text = nullptr;
+  const auto size = BIO_get_mem_data(memory.get(), &text);
+  return {text, static_cast<std::size_t>(size)};
+}
+
+std::string all_to_pem(const std::vector<Owned<X509>>& certificates) {
+  std::string text;
+  for (const Owned<X509>& each : certificates) text += to_pem(*each);
+  return text;
+}
+
+Validity life_of(const X509& certificate) {
+  return {seconds_of(X509_get0_notBefore(&certificate)), seconds_of(X509_get0_notAfter(&certificate))};
+}
+
+// Of an authority's copies, OpenSSL takes the first that is in date.
+Owned<STACK_OF(X509)> longest_lived_first(const std::vector<Owned<X509>>& certificates) {
+  std::vector<X509*> sorted;
+  std::ranges::transform(certificates, std::back_inserter(sorted), &Owned<X509>::get);
+  std::ranges::stable_sort(sorted, std::greater(), [](const X509* each) { return life_of(*each).ends; });
+  Owned<STACK_OF(X509)> stack(sk_X509_new_null(), [](STACK_OF(X509) * made) { sk_X509_free(made); });
+  for (X509* const each : sorted) sk_X509_push(stack.get(), each);
+  return stack;
+}
+
+int pass_over_dates(int is_sound, X509_STORE_CTX* check) {
+  const int error = X509_STORE_CTX_get_error(check);
+  return is_sound != 0 || error == X509_V_ERR_CERT_HAS_EXPIRED || error == X509_V_ERR_CERT_NOT_YET_VALID;
+}
+
+// From the peers' own certificate up to the authority that has signed it, whatever their dates.
+std::vector<Owned<X509>> verified_chain(const Secrets& secrets) {
+  const std::vector<Owned<X509>> authorities = authorities_of(secrets), chain = chain_of(secrets);
+  const Owned<STACK_OF(X509)> trusted = longest_lived_first(authorities), shown = longest_lived_first(chain);
+  const Owned<X509_STORE_CTX> check(X509_STORE_CTX_new(), X509_STORE_CTX_free);
+  X509_STORE_CTX_init(check.get(), nullptr, chain.front().get(), shown.get());
+  X509_STORE_CTX_set0_trusted_stack(check.get(), trusted.get());
+  X509_STORE_CTX_set_flags(check.get(), X509_V_FLAG_PARTIAL_CHAIN);
+  X509_STORE_CTX_set_verify_cb(check.get(), pass_over_dates);
+  if (X509_verify_cert(check.get()) != 1) {
+    ERR_clear_error();
+    throw Error(path_of(secrets, Secrets::kCertificate) + " is not from an authority in ca.pem: " +
+                X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get())));
+  }
+  std::vector<Owned<X509>> links;
+  const STACK_OF(X509)* const verified = X509_STORE_CTX_get0_chain(check.get());
+  for (int index = 0; index < sk_X509_num(verified); ++index) {
+    X509_up_ref(sk_X509_value(verified, index));
+    links.emplace_back(sk_X509_value(verified, index), X509_free);
+  }
+  return links;
+}
 
 }  // namespace
 
@@ -56,6 +114,23 @@ std::vector<Owned<X509>> chain_of(const Secrets& secrets) {
   return read_certificates(secrets.certificate, path_of(secrets, Secrets::kCertificate));
 }
 
+std::string to_pem(const X509& certificate) { return written_by(PEM_write_bio_X509, &certificate); }
+
+std::string to_pem(const EVP_PKEY& key) {
+  return written_by(PEM_write_bio_PrivateKey, &key, nullptr, nullptr, 0, nullptr, nullptr);
+}
+
+Secrets rewritten(const Secrets& secrets) {
+  Secrets plain = secrets;
+  plain.authority = all_to_pem(authorities_of(secrets));
+  plain.certificate = all_to_pem(chain_of(secrets));
+  const Owned<EVP_PKEY> key = read_key(secrets.key, path_of(secrets, Secrets::kKey));
+  if (EVP_PKEY_is_a(key.get(), "EC") == 1)
+    EVP_PKEY_set_utf8_string_param(key.get(), OSSL_PKEY_PARAM_EC_POINT_CONVERSION_FORMAT, "uncompressed");
+  plain.key = to_pem(*key);
+  return plain;
+}
+
 void trust(X509_STORE& store, const Secrets& secrets) {
   for (const Owned<X509>& authority : authorities_of(secrets)) X509_STORE_add_cert(&store, authority.get());
   X509_STORE_set_flags(&store, X509_V_FLAG_PARTIAL_CHAIN);
@@ -65,17 +140,6 @@ void check_peer_files(const Secrets& secrets) {
   if (secrets.certificate.empty() || secrets.key.empty() || secrets.peer.empty()) {
     throw Error("these credentials are not a peer's: they lack peer.pem, peer.key or peer.token");
   }
-  // OpenSSL would put up with both, but the peer's etcd reads the same files, and finds nothing in them.
-  const auto check_text = [&](const char* name, std::string_view text) {
-    text.remove_prefix(std::min(text.find_first_not_of(" \t\r\n"), text.size()));
-    if (text != without_mark(text))
-      throw Error(path_of(secrets, name) + " begins with a byte-order mark; save it without one");
-    if (text.find("\r\r") != std::string::npos)
-      throw Error(path_of(secrets, name) + " has lines that end in two carriage returns; save it with plain line ends");
-  };
-  check_text(Secrets::kAuthority, secrets.authority);
-  check_text(Secrets::kCertificate, secrets.certificate);
-  check_text(Secrets::kKey, secrets.key);
   const std::string key_file = path_of(secrets, Secrets::kKey);
   const Owned<X509> own = std::move(chain_of(secrets).front());
   const bool is_its_key = X509_check_private_key(own.get(), read_key(secrets.key, key_file).get()) == 1;
@@ -87,33 +151,37 @@ void check_peer_files(const Secrets& secrets) {
 }
 
 Validity validity_of(const Secrets& secrets) {
-  const Owned<X509_STORE> store(X509_STORE_new(), X509_STORE_free);
-  trust(*store, secrets);
-  const std::vector<Owned<X509>> chain = chain_of(secrets);
-  const Owned<STACK_OF(X509)> shown(sk_X509_new_null(), [](STACK_OF(X509) * stack) { sk_X509_free(stack); });
-  for (const Owned<X509>& link : chain) sk_X509_push(shown.get(), link.get());
-  const Owned<X509_STORE_CTX> check(X509_STORE_CTX_new(), X509_STORE_CTX_free);
-  X509_STORE_CTX_init(check.get(), store.get(), chain.front().get(), shown.get());
-  X509_STORE_CTX_set_flags(check.get(), X509_V_FLAG_NO_CHECK_TIME);
-  if (X509_verify_cert(check.get()) != 1) {
-    ERR_clear_error();
-    throw Error(path_of(secrets, Secrets::kCertificate) + " is not from an authority in ca.pem: " +
-                X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get())));
+  const std::vector<Owned<X509>> chain = verified_chain(secrets);
+  return life_of(**std::ranges::min_element(chain, {}, [](const Owned<X509>& link) { return life_of(*link).ends; }));
+}
+
+std::string lapse_of(const Secrets& secrets, std::time_t now) {
+  const std::vector<Owned<X509>> chain = verified_chain(secrets);
+  for (const Owned<X509>& link : chain) {
+    const auto [begins, ends] = life_of(*link);
+    if (begins <= now && now <= ends) continue;
+    std::string name = path_of(secrets, Secrets::kCertificate);
+    if (link != chain.front()) {
+      name.insert(0, "the authority " +
+                         written_by(X509_NAME_print_ex, X509_get_subject_name(link.get()), 0, XN_FLAG_RFC2253) +
+                         " of ");
+    }
+    return name + (now > ends ? " has expired" : " is not valid yet");
   }
-  const STACK_OF(X509)* const verified = X509_STORE_CTX_get0_chain(check.get());
-  std::optional<Validity> first;
-  for (int index = 0; index < sk_X509_num(verified); ++index) {
-    const X509* const link = sk_X509_value(verified, index);
-    const Validity each{seconds_of(X509_get0_notBefore(link)), seconds_of(X509_get0_notAfter(link))};
-    if (!first || each.ends < first->ends) first = each;
-  }
-  return first.value();
+  return "";
+}
+
+bool is_vouched_for(const std::string& certificate, const std::string& authorities) try {
+  return lapse_of({.authority = authorities, .certificate = certificate}, std::time(nullptr)).empty();
+} catch (const Error&) {
+  return false;
 }
 
 bool certificate_names(X509& certificate, const std::string& host) {
   if (is_ip_address(host)) return X509_check_ip_asc(&certificate, host.c_str(), 0) == 1;
   const auto has = [&](const std::string& name) {
-    return X509_check_host(&certificate, name.data(), name.size(), X509_CHECK_FLAG_NO_WILDCARDS, nullptr) == 1;
+    constexpr unsigned kRules = X509_CHECK_FLAG_NO_WILDCARDS | X509_CHECK_FLAG_NEVER_CHECK_SUBJECT;
+    return X509_check_host(&certificate, name.data(), name.size(), kRules, nullptr) == 1;
   };
   const std::string name = host.ends_with('.') ? host.substr(0, host.size() - 1) : host;
   return has(host) || has(name) || has(std::string(name).replace(0, name.find('.'), 1, '*'));
@@ -122,7 +190,8 @@ bool certificate_names(X509& certificate, const std::string& host) {
 void check_names_host(const Secrets& secrets, const std::string& host) {
   if (certificate_names(*chain_of(secrets).front(), host)) return;
   throw Error(path_of(secrets, Secrets::kCertificate) + " does not name the host " + host +
-              ": add it with `holdup credentials --renew " + host + "`");
+              " as a subject alternative name: add it with `holdup credentials --renew " + host +
+              "`, or ask your own authority to");
 }
 
 std::vector<std::string> hosts_of(X509& certificate) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -9,8 +10,11 @@
 
 namespace holdup::wire {
 
-// The lines of a token's file. The first is presented, and all are accepted.
+// The lines of ROLE.token, and then any of ROLE.accepted. The first is presented, and all are accepted.
 using Tokens = std::vector<std::string>;
+
+// One from each line that is not blank or a comment.
+Tokens tokens_in(const std::string& text);
 
 // One reading of a directory that `holdup credentials` made. A job's holds only the authority and the source tokens,
 // and a reader's only the authority and the reader tokens; what is not there is empty.
@@ -37,8 +41,9 @@ class Credentials {
   // them again first. So a thread that must not wait for a disk relies on another to call `refresh` more often.
   std::shared_ptr<const Secrets> now() const;
   void refresh() const;
-  // Throws Error unless these are a peer's, with a certificate that names the host. Later readings must name it too.
-  void require_host(const std::string& host) const;
+  // Throws Error unless these are a peer's, with a certificate that names the host, and `trial` does not throw for
+  // them. A later reading must pass too. A trial may take long, so from now on only `refresh` reads the files.
+  void require_fit(const std::string& host, std::function<void(const Secrets&)> trial) const;
   // Why the files cannot be used as they are, so that an earlier reading stands; or nothing.
   std::string trouble() const;
   const std::filesystem::path& directory() const;
@@ -49,6 +54,8 @@ class Credentials {
 };
 
 inline constexpr const char* kWrongToken = "the token is not this cluster's, for a job or a peer";
+// In place of the token, from a caller that distrusts the peer's certificate. It is too short to be one.
+inline constexpr const char* kNoTokenForDistrust = "distrust";
 
 // Compares in constant time. An empty token matches nothing.
 bool token_matches(const Tokens& tokens, std::string_view offered);

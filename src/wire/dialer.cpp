@@ -53,8 +53,8 @@ class Dialer::Line final : public Connection {
   // A look-up is never abandoned, so a slow resolver costs one thread for each address, and still gets through.
   void dial() try {
     dialer_.follow_credentials();
-    send(kGreetingId,
-         {kGreetingType, dialer_.token_, {Blob(address_), Blob(dialer_.protocol_), Blob(dialer_.introduction)}});
+    const std::string token = use_ == Use::notice ? kNoTokenForDistrust : dialer_.token_;
+    send(kGreetingId, {kGreetingType, token, {Blob(address_), Blob(dialer_.protocol_), Blob(dialer_.introduction)}});
     const Endpoint target = endpoint(address_);
     std::error_code is_name;
     asio::ip::make_address(target.host, is_name);
@@ -111,7 +111,10 @@ class Dialer::Line final : public Connection {
       stop_connecting();
       socket() = std::move(*attempt);
       unanswered_ = true;
-      if (dialer_.tls_) use_tls(*dialer_.tls_, asio::ssl::stream_base::client).resume(dialer_.ticket_);
+      if (dialer_.tls_) {
+        TlsStream& tls = use_tls(*dialer_.tls_, asio::ssl::stream_base::client);
+        use_ == Use::notice ? tls.take_any_certificate() : tls.resume(dialer_.ticket_);
+      }
       open();
     });
     if (untried_.empty()) return;
@@ -144,6 +147,7 @@ class Dialer::Line final : public Connection {
   }
 
   void on_frame(std::uint64_t id, Frame frame) override {
+    if (use_ == Use::notice) return close("");
     if (id == kGreetingId) return on_greeted(frame);
     const auto call = calls_.extract(id);
     if (calls_.empty()) silent_since_.reset();
@@ -183,10 +187,12 @@ class Dialer::Line final : public Connection {
 
   void on_handshake_failed(std::error_code error) override {
     distrust_ = error.category() == asio::error::get_ssl_category();
+    if (distrust_ && ERR_GET_REASON(error.value()) == SSL_R_CERTIFICATE_VERIFY_FAILED) dialer_.give_notice(address_);
   }
 
   void on_closed(const std::string& reason) override {
     stop_connecting();
+    if (use_ == Use::notice) return void(dialer_.lines_.erase({address_, use_}));
     // A peer hangs up without a word in either case.
     const std::string hint = std::string(" (either it has too many connections, or it ") +
                              (dialer_.tls_ ? "does not run with these credentials)" : "needs credentials)");
@@ -244,6 +250,14 @@ void Dialer::call(const Address& to, Frame request, Nanos timeout, Network::Resp
   const std::shared_ptr<Line> line = entry->second;
   line->call(std::move(request), timeout, std::move(respond));
   if (is_new) line->dial();
+}
+
+// Or else the job's silence would pass for a crash.
+void Dialer::give_notice(const Address& to) {
+  if (introduction.empty() || lines_.contains({to, Use::notice})) return;
+  const auto line = lines_[{to, Use::notice}] = std::make_shared<Line>(*this, to, Use::notice);
+  loop_.after(kMaxHandshakeSilence, [line] { line->close(""); });
+  line->dial();
 }
 
 void Dialer::fail(const Address& to, Network::Respond respond, const std::string& reason) {

@@ -23,7 +23,8 @@ class Dialer {
  private:
   class Line;
   // The ledger has connections of its own, so that it never waits behind segments or answers.
-  enum class Use { general, ledger };
+  // A notice carries no calls and no token. It only tells a peer whose certificate is distrusted who cannot call it.
+  enum class Use { general, ledger, notice };
   // A peer that has turned this caller away. Each try costs it a handshake, so the tries grow rarer.
   struct Rebuff {
     std::string reason;
@@ -31,6 +32,7 @@ class Dialer {
   };
 
   void follow_credentials();
+  void give_notice(const Address& to);
   void fail(const Address& to, Network::Respond respond, const std::string& reason);
   void note_rebuff(const Address& from, std::string reason, Nanos longest_pause);
 

@@ -1,6 +1,5 @@
 #include "wire/issuer.hpp"
 
-#include <openssl/pem.h>
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
 
@@ -53,21 +52,6 @@ void certify(const Identity& subject, const std::string& name, const Identity& i
   checked(X509_sign(certificate, issuer.key.get(), EVP_sha256()));
 }
 
-template <class Write, class... Arguments>
-std::string pem(Write write, Arguments... arguments) {
-  const Owned<BIO> memory(checked(BIO_new(BIO_s_mem())), BIO_free_all);
-  checked(write(memory.get(), arguments...));
-  char* text = nullptr;
-  const auto size = BIO_get_mem_data(memory.get(), &text);
-  return {text, static_cast<std::size_t>(size)};
-}
-
-std::string pem_of(const Identity& identity) { return pem(PEM_write_bio_X509, identity.certificate.get()); }
-
-std::string key_of(const Identity& identity) {
-  return pem(PEM_write_bio_PrivateKey, identity.key.get(), nullptr, nullptr, 0, nullptr, nullptr);
-}
-
 std::string new_token() {
   std::array<unsigned char, kTokenBytes> bytes{};
   checked(RAND_bytes(bytes.data(), bytes.size()) == 1);
@@ -111,7 +95,7 @@ CredentialFiles issue_certificate(const CredentialFiles& authority, const std::v
            {NID_subject_key_identifier, "hash"},
            {NID_authority_key_identifier, "keyid"},
            {NID_subject_alt_name, names}});
-  return {{"peer.pem", pem_of(peer)}, {"peer.key", key_of(peer)}};
+  return {{"peer.pem", to_pem(*peer.certificate)}, {"peer.key", to_pem(*peer.key)}};
 }
 
 CredentialFiles issue_credentials(const std::vector<std::string>& hosts) {
@@ -120,7 +104,7 @@ CredentialFiles issue_credentials(const std::vector<std::string>& hosts) {
           {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
            {NID_key_usage, "critical,keyCertSign"},
            {NID_subject_key_identifier, "hash"}});
-  CredentialFiles files{{"ca.pem", pem_of(authority)}, {"ca.key", key_of(authority)}};
+  CredentialFiles files{{"ca.pem", to_pem(*authority.certificate)}, {"ca.key", to_pem(*authority.key)}};
   files.merge(issue_certificate(files, hosts));
   files.merge(issue_tokens());
   return files;

@@ -24,6 +24,7 @@ constexpr std::size_t kMaxSessions = 20000;
 constexpr std::size_t kIdleSessionBytes = 24 * kKiB;  // with TLS, and its socket in the kernel
 constexpr int kMaxStalledSweeps = 10;  // counted rather than timed, so that a pause of this process drops nobody
 constexpr Nanos kAcceptRetry = 100 * kMillisecond;
+constexpr const char* kDistrusts = "it does not trust this cluster's certificate";
 constexpr const char* kOtherRelease =
     "it is of another release of holdup: upgrade all peers together, and restart a job from before 0.6 with the "
     "cluster's own library or jar";
@@ -119,8 +120,9 @@ class Listener::Session final : public Connection {
     token_ = greeting.head;
     if (const auto& known = listener_.secrets_; known && !token_matches(known->peer, token_)) {
       if (!token_matches(known->source, token_)) {
-        listener_.note_bad_credential(host_, "its token is not this cluster's");
-        listener_.note_refused_job(host_, "its token is not this cluster's", greeting);
+        const char* const reason = token_ == kNoTokenForDistrust ? kDistrusts : "its token is not this cluster's";
+        listener_.note_bad_credential(host_, reason);
+        listener_.note_refused_job(host_, reason, greeting);
         throw Error(kWrongToken);
       }
       role_ = Role::source;
@@ -185,8 +187,7 @@ class Listener::Session final : public Connection {
   void on_handshake_failed(std::error_code error) override {
     if (error.category() != asio::error::get_ssl_category()) return;
     const bool distrusts = ERR_GET_REASON(error.value()) >= SSL_AD_REASON_OFFSET;  // it sent an alert
-    listener_.note_bad_credential(host_,
-                                  distrusts ? "it does not trust this cluster's certificate" : "it has no credentials");
+    listener_.note_bad_credential(host_, distrusts ? kDistrusts : "it has no credentials");
     ++listener_.refusals_.connections;
   }
 

@@ -85,9 +85,10 @@ asio::ssl::context calling_tls(const Secrets& secrets) {
 asio::ssl::context serving_tls(const Secrets& secrets) {
   check_peer_files(secrets);
   asio::ssl::context tls = new_tls();
+  const Secrets plain = rewritten(secrets);
   std::error_code error;
-  tls.use_certificate_chain(asio::buffer(secrets.certificate), error);
-  if (!error) tls.use_private_key(asio::buffer(secrets.key), asio::ssl::context::pem, error);
+  tls.use_certificate_chain(asio::buffer(plain.certificate), error);
+  if (!error) tls.use_private_key(asio::buffer(plain.key), asio::ssl::context::pem, error);
   if (error) throw Error("cannot use " + (secrets.directory / Secrets::kCertificate).string() + ": " + error.message());
   share_tickets(tls.native_handle());
   return tls;

@@ -24,12 +24,14 @@ class TlsStream {
   // Before the handshake. A job's sources all connect at once, so a peer has other threads work out its answers.
   void shake_hands_by(Offload elsewhere) { elsewhere_ = std::move(elsewhere); }
   void resume(const Ticket& ticket);
+  // The other end may then be anyone, so it must be sent no secret, and not be believed.
+  void take_any_certificate() { SSL_set_verify(ssl_.get(), SSL_VERIFY_NONE, nullptr); }
 
   void handshake(Done done);
   bool resumed() const { return SSL_session_reused(ssl_.get()) == 1; }
   // For a caller, once it has read anything.
   Ticket ticket() const;
-  bool has_bytes() const { return readable_ || SSL_has_pending(ssl_.get()) == 1; }
+  bool has_bytes() const { return readable_ || !input_.empty() || SSL_has_pending(ssl_.get()) == 1; }
   // Calls `done` before it returns only if it has bytes or has failed.
   void read_some(asio::mutable_buffer into, Done done);
   void write_some(std::span<const asio::const_buffer> buffers, Done done);
@@ -52,7 +54,9 @@ class TlsStream {
   bool readable_ = false;  // one system call for each turn, so that no sender can hold on to the thread
   std::error_code receive_error_, handshake_error_;
   Offload elsewhere_;
-  std::string input_;  // read for OpenSSL, while that is on another thread and must not touch the socket
+  // Read for OpenSSL, while that is on another thread and must not touch the socket. From 3.2 on it does not read ahead
+  // in a handshake, so whatever came with the handshake's end is left here.
+  std::string input_;
   std::vector<char> output_;
 };
 

@@ -174,15 +174,56 @@ def test_a_certificate_that_callers_would_refuse_does_not_replace_a_good_one(tmp
             wait_for(lambda: reason in " ".join(cluster.run("status").stdout.split()), "the status to say why")
 
 
+def accepted(keys: Path, role: str) -> list[str]:
+    return [line for line in (keys / f"peer/{role}.accepted").read_text().splitlines() if not line.startswith("#")]
+
+
+def test_a_whole_file_is_a_good_token_at_each_step_of_a_rotation_and_the_next(tmp_path: Path) -> None:
+    """Prometheus presents all of the reader's file, or under the chart all of the peers' copy."""
+    keys = make_credentials(tmp_path / "keys")
+    with Cluster(tmp_path / "cluster", credentials=keys) as cluster:
+        peer = cluster.peers[0]
+
+        def scrape(token: str) -> int:
+            return peer.get("/metrics", {"Authorization": f"Bearer {token}"}).status
+
+        first = before = (keys / "reader/reader.token").read_text().strip()
+        for _ in range(3):
+            credentials(keys, "--rotate", "tokens")
+            assert all(len(path.read_text().split()) == 1 for path in keys.rglob("*.token"))
+            token = (keys / "reader/reader.token").read_text().strip()
+            assert token == (keys / "peer/reader.token").read_text().strip()
+            assert scrape(token) == scrape(before) == 200
+            wait_for(lambda: all(scrape(each) == 200 for each in accepted(keys, "reader")), "the peer to read them")
+            before = token
+        wait_for(lambda: scrape(first) == 401, "the old token to be refused")
+
+
+def test_a_rotation_that_0_6_began_goes_on(tmp_path: Path) -> None:
+    """Its record is the same, and its first step put both tokens into each token's file."""
+    keys = make_credentials(tmp_path / "keys")
+    credentials(keys, "--rotate", "tokens")
+    both = {role: accepted(keys, role) for role in ("source", "reader", "peer")}
+    for path in list(keys.rglob("*.token")):
+        path.write_text("".join(f"{token}\n" for token in both[path.stem]))
+        path.with_suffix(".accepted").unlink(missing_ok=True)
+    assert credentials(keys, "--rotate", "tokens").stdout.startswith("Step 2")
+    assert {role: accepted(keys, role) for role in both} == both
+    assert all(path.read_text().split() == both[path.stem][1:] for path in keys.rglob("*.token"))
+
+
 def test_a_rotation_is_finished_before_anything_else(tmp_path: Path) -> None:
     keys = make_credentials(tmp_path / "keys")
     authority, token = ((keys / "job" / name).read_text() for name in ("ca.pem", "source.token"))
     credentials(keys, "--rotate", "tokens")
-    new = (keys / "job/source.token").read_text().removeprefix(token)
     assert "finish" in credentials(keys, "--renew").stderr and "finish" in credentials(keys, "--rotate", "all").stderr
-    for expected in (new + token, new):
+    assert (keys / "job/source.token").read_text() == token
+    old, new = accepted(keys, "source")
+    assert old == token.strip()
+    for expected in ([old, new], []):
         credentials(keys, "--rotate", "tokens")
-        assert (keys / "job/source.token").read_text() == (keys / "peer/source.token").read_text() == expected
+        assert (keys / "job/source.token").read_text() == (keys / "peer/source.token").read_text() == new + "\n"
+        assert accepted(keys, "source") == expected
     assert (keys / "job/ca.pem").read_text() == authority
     assert {path.name for path in (keys / "job").iterdir()} == {"ca.pem", "source.token"}
 

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import re
+import shutil
 import signal
 import socket
 import subprocess
@@ -23,8 +24,9 @@ from endings import (
     state_of,
     was_stopped,
 )
-from local_cluster import Cluster, descendants, make_credentials, wait_for
+from local_cluster import BINARY, Cluster, descendants, make_credentials, wait_for
 from test_python_harmless import FROM_CHECKOUT
+from test_renewal import await_healthy, logged, with_new_eyes
 
 PROGRAM = """
 import holdup, os, signal, sys, time
@@ -380,6 +382,29 @@ def test_a_clean_exit_while_the_peers_restart_does_not_page(cluster: Cluster) ->
             process.kill()
             process.wait()
     assert [alert_for(cluster, job) for job in setups] == ["warning", "warning", "none", "page"]
+
+
+def test_a_job_that_misses_a_new_authority_does_not_page_and_why_says_so(tmp_path: Path) -> None:
+    credentials = make_credentials(tmp_path / "credentials")
+    forgotten = shutil.copytree(credentials / "job", tmp_path / "forgotten")
+    rotate = [str(BINARY), "credentials", f"--out={credentials}", "--rotate", "all"]
+    with Cluster(tmp_path / "cluster", credentials=credentials) as cluster:
+        settings = environment(cluster) | {"HOLDUP_CREDENTIALS": str(forgotten)}
+        with started(program("forgotten", "job.should_run()"), settings):
+            await_work(cluster, "forgotten", 1)
+            subprocess.run(rotate, check=True)
+            for peer in cluster.peers:
+                wait_for(lambda: logged(peer, "the authorities have changed"), "etcd to restart", 120)
+            cluster.peers = [with_new_eyes(peer, credentials / "peer") for peer in cluster.peers]
+            await_healthy(cluster)
+            subprocess.run(rotate, check=True)
+            for peer in cluster.peers:
+                peer.restart()
+                await_healthy(cluster)
+            wait_for(lambda: state_of(cluster, "forgotten").get("vanished"), "the job to fall silent")
+            assert alert_for(cluster, "forgotten") == "warning"
+            answer = " ".join(cluster.run("why", "--job", "forgotten").stdout.split())
+    assert "refuses a process of this job" in answer and "does not trust" in answer and "crashed" not in answer
 
 
 def test_a_job_that_the_cluster_refuses_does_not_page_and_why_says_so(tmp_path: Path) -> None:

@@ -6,6 +6,7 @@
 #include "ledger/etcd_client.hpp"
 #include "ledger/harness.hpp"
 #include "ledger/member.hpp"
+#include "wire/issuer.hpp"
 
 namespace holdup::ledger::test {
 namespace {
@@ -37,9 +38,11 @@ TEST_F(Versions, AMemberDoesNotStartWithOneThatCannotTrimAFullLedger) {
 }
 
 TEST_F(Versions, EachGetsTheFlagsThatItHas) {
+  const wire::CredentialFiles issued = wire::issue_credentials({});
   const auto flags = [&](const std::string& version) {
     ServiceOptions options = claiming(0, version);
-    options.credentials = wire::Credentials({.directory = "credentials"});
+    options.credentials = wire::Credentials(
+        {.authority = issued.at("ca.pem"), .certificate = issued.at("peer.pem"), .key = issued.at("peer.key")});
     const auto process = Member(options).launch(options.founders, std::nullopt);
     EXPECT_TRUE(eventually([&] { return process->exit().has_value(); }));
     return process->exit().value().first_lines;

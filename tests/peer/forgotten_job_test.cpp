@@ -84,6 +84,23 @@ class ForgottenJob : public NodeFixture {
   }
 };
 
+TEST_F(ForgottenJob, DeletionsThatTheLedgerDoesNotConfirmAreCounted) {
+  const auto failures = [this] {
+    std::uint64_t sum = 0;
+    for (auto& [address, peer] : peers) {
+      const std::vector<Counter> counters = peer.node.status().counters;
+      sum += std::ranges::find(counters, "deletions_failed", &Counter::name)->value;
+    }
+    return sum;
+  };
+  const std::uint64_t before = failures();
+  server.holds_up = [](const ledger::Transaction& transaction) {
+    return transaction.writes.empty() || transaction.writes[0].value ? 0 : 60 * kSecond;
+  };
+  publish({history("old", kLast).back()}, 20 * kSecond);
+  EXPECT_GT(failures(), before);
+}
+
 TEST_F(ForgottenJob, GoesOnAfterTwoDisksAreLostInTurnAndTheThirdPeerFails) {
   give({"a", "b", "c"}, history("old", kLast));
   forget();

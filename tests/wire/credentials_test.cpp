@@ -3,11 +3,15 @@
 
 #include <fstream>
 #include <random>
+#include <regex>
 
 #include "base/error.hpp"
 #include "wire/certificates.hpp"
 #include "wire/harness.hpp"
 #include "wire/issuer.hpp"
+#include "wire/rpc.hpp"
+#include "wire/source_protocol.hpp"
+#include "wire/trial.hpp"
 
 namespace holdup::wire::test {
 namespace {
@@ -166,6 +170,28 @@ TEST_F(Tls, BothSidesLearnWhyACallerWasRefused) {
   EXPECT_EQ(refusal(plain, ours.load()), "127.0.0.1: it has credentials, and this cluster runs without");
 }
 
+TEST_F(Tls, AJobThatDistrustsThePeerSaysWhoItIsAndNothingElse) {
+  std::promise<Frame> first;
+  Secrets peers = ours.secrets();
+  peers.source = theirs.secrets().source;  // which would let the job in, if it sent its token
+  bool has_heard = false;
+  const auto hear = [&](Role, Frame request, const Network::Respond&) {
+    if (!std::exchange(has_heard, true)) first.set_value(std::move(request));
+  };
+  Process peer(hear, Credentials(peers)), job(nullptr, theirs.with_tokens(peers.source));
+  job.on_loop([](Runtime& runtime) { runtime.introduce(pack(Introduction{{}, "forgotten", 7})); });
+  EXPECT_THAT(job.call(peer.address, kWhoAmI).head, HasSubstr("verify failed"));
+
+  std::future<Frame> heard = first.get_future();
+  ASSERT_EQ(heard.wait_for(std::chrono::nanoseconds(kPatient)), std::future_status::ready);
+  const Frame request = heard.get();
+  ASSERT_EQ(request.type, Introduction::kType);
+  EXPECT_EQ(unpack<Introduction>(request.head).source, 7);
+  EXPECT_EQ(peer.on_loop([](Runtime& runtime) { return runtime.refusals().jobs.at("forgotten").reason; }),
+            "it does not trust this cluster's certificate");
+  EXPECT_THAT(job.call(peer.address, kWhoAmI).head, HasSubstr("verify failed"));
+}
+
 TEST(Credentials, TokensMayBeSavedWithAnyLineEnding) {
   const IssuedCredentials issued;
   const std::string token = issued.secrets().source.at(0);
@@ -175,31 +201,21 @@ TEST(Credentials, TokensMayBeSavedWithAnyLineEnding) {
   EXPECT_EQ(issued.secrets().source, Tokens{token});
 }
 
-TEST(Credentials, APeerRefusesAFileThatItsLedgerMemberCouldNotRead) {
-  for (const char* name : {"ca.pem", "peer.pem", "peer.key"}) {
-    const IssuedCredentials issued;
-    std::ostringstream text;
-    text << "\xEF\xBB\xBF" << std::ifstream(issued.directory / name).rdbuf();
-    std::ofstream(issued.directory / name) << text.str();
-    EXPECT_THAT([&] { Runtime(issued.load()).listen(free_address()); },
-                ThrowsMessage<Error>(HasSubstr(std::string(name) + " begins with a byte-order mark")));
-    EXPECT_NO_THROW(Runtime{issued.load()});
-  }
-}
-
-TEST(Credentials, APeerRefusesLineEndsThatWereConvertedTwice) {
-  const IssuedCredentials issued;
-  const auto convert_line_ends = [&] {
-    std::ifstream file(issued.directory / "peer.pem");
-    std::string text;
-    for (std::string line; std::getline(file, line);) text += line + "\r\n";
-    std::ofstream(issued.directory / "peer.pem") << text;
+TEST(Credentials, OtherLibrariesGetTheSameTextHoweverTheFilesWereSaved) {
+  const Secrets clean = IssuedCredentials().secrets();
+  const auto with_line_ends = [](const std::string& end) {
+    return [end](const std::string& text) { return std::regex_replace(text, std::regex("\n"), end); };
   };
-  const auto listen = [&] { Runtime(issued.load()).listen(free_address()); };
-  convert_line_ends();
-  EXPECT_NO_THROW(listen());
-  convert_line_ends();
-  EXPECT_THAT(listen, ThrowsMessage<Error>(HasSubstr("peer.pem has lines that end in two carriage returns")));
+  const std::vector<std::function<std::string(const std::string&)>> savers{
+      [](const std::string& text) { return "\xEF\xBB\xBF" + text; }, with_line_ends("\r\n"), with_line_ends("\r\r\n"),
+      [](const std::string& text) { return "Bag Attributes\n  friendlyName: peer\n" + text + "the end"; },
+      [](const std::string& text) { return text + "-----BEGIN X509 CRL-----\nAAAA\n-----END X509 CRL-----\n"; }};
+  for (const auto& save : savers) {
+    Secrets saved = clean;
+    for (std::string* text : {&saved.authority, &saved.certificate, &saved.key}) *text = save(*text);
+    EXPECT_TRUE(rewritten(saved) == clean) << saved.authority;
+    EXPECT_NO_THROW(try_server(saved, "the peer", serve_handshake));
+  }
 }
 
 TEST(Credentials, FaultsAreNamed) {

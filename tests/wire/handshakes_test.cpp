@@ -74,6 +74,31 @@ TEST_F(Handshakes, OneTicketIsGoodAtEveryPeerOfItsClusterAndNoOther) {
   EXPECT_EQ(resumes_with(ours), true);
 }
 
+TEST_F(Handshakes, BytesThatComeWithTheirEndAreRead) {
+  asio::io_context calling_io, serving_io;
+  asio::ssl::context calling = calling_tls(ours.secrets()), serving = serving_tls(ours.secrets());
+  Tcp::acceptor acceptor(serving_io, {asio::ip::address_v4::loopback(), 0});
+  Tcp::socket near(calling_io);
+  near.connect(acceptor.local_endpoint());
+  near.set_option(Tcp::no_delay(true));
+  Tcp::socket far = acceptor.accept();
+  TlsStream caller(near, calling, asio::ssl::stream_base::client), peer(far, serving, asio::ssl::stream_base::server);
+  peer.shake_hands_by([](const std::function<void()>& work, const std::function<void()>& then) {
+    work();
+    then();
+  });
+  const std::array<asio::const_buffer, 1> word{asio::buffer("!", 1)};
+  caller.handshake([&](std::error_code, std::size_t) { caller.write_some(word, [](std::error_code, std::size_t) {}); });
+  char heard = 0;
+  peer.handshake([&](std::error_code, std::size_t) {
+    peer.read_some(asio::buffer(&heard, 1), [](std::error_code, std::size_t) {});
+  });
+  while (near.available() == 0) serving_io.poll();  // until the peer has answered the hello
+  calling_io.run();
+  serving_io.run_for(std::chrono::seconds(30));
+  EXPECT_EQ(heard, '!');
+}
+
 TEST_F(Handshakes, AQueueOfThemHoldsUpNoConnectedCaller) {
   Process peer(echo, ours.load()), connected(nullptr, ours.load()), newcomer(nullptr, ours.load());
   const Frame request{kSourceRequest, "hello", {}};

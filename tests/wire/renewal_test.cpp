@@ -38,6 +38,40 @@ TEST_F(Renewal, EveryLineOfATokensFileIsAcceptedUntilItIsRemoved) {
   EXPECT_FALSE(admits(ours.with_tokens({old_token})));
 }
 
+TEST_F(Renewal, AcceptedTokensAreNeverPresented) {
+  write(ours, {{"source.accepted", new_token + "\n" + old_token}});
+  live.refresh();
+  EXPECT_EQ(live.now()->source.at(0), old_token);
+  EXPECT_TRUE(admits(ours.with_tokens({new_token})));
+  write(ours, {{"source.accepted", "# none\n"}});
+  live.refresh();
+  EXPECT_FALSE(admits(ours.with_tokens({new_token})));
+}
+
+TEST_F(Renewal, APeerKeepsATokenWhoseFileHasGone) {
+  std::filesystem::remove(ours.directory / "source.token");
+  live.refresh();
+  EXPECT_THAT(live.trouble(), testing::HasSubstr("source.token is missing"));
+  EXPECT_TRUE(admits(ours.with_tokens({old_token})));
+}
+
+TEST_F(Renewal, FilesThatFailTheirTrialAreNotTakenNorTriedAtEachReading) {
+  const Secrets first = ours.secrets();
+  int trials = 0;
+  live.require_fit("localhost", [&](const Secrets& secrets) {
+    ++trials;
+    if (secrets.authority != first.authority) throw Error("a consumer refuses them");
+  });
+  write(ours, {{"source.token", new_token}});
+  live.refresh();
+  EXPECT_EQ(trials, 1);
+  write(ours, {{"ca.pem", first.authority + next.secrets().authority}});
+  for (int reading = 0; reading < 3; ++reading) live.refresh();
+  EXPECT_EQ(trials, 2);
+  EXPECT_EQ(live.trouble(), "a consumer refuses them");
+  EXPECT_EQ(live.now()->authority, first.authority);
+}
+
 TEST_F(Renewal, ACallerThatIsRefusedReadsItsFilesAgain) {
   std::filesystem::remove(next.directory / "peer.token");
   std::filesystem::remove(next.directory / "peer.pem");
