@@ -43,3 +43,5 @@ A running job or peer repeats the last revision that it saw. The first snapshot 
 `campaign_restore.py` images running peers in turn, with restarts, wiped disks, replacements and short jobs between the images, and restores them under running jobs. Three runs with three, four and five peers made 47 restores on three shared cores, and compared 228,000 served reports with the copies'. Each was Healthy after 3 to 15 s, which includes the script's own wait of 10 s before it gives up a peer that had left. No report was lost, revised or falsely complete.
 
 All three runs ended by saying that two jobs did not go on, in the same second. That was the script: its jobs exit after 800 s.
+
+Two runs with six peers followed, once the roster was carried too: nine restores with `--tolerate 2`, and seven of a fleet. They lost and revised nothing either. In the fleet, a short job paged for 7 s, some 20 s after a restore. It was not traced. Probably it ran in the last copy and ended in the lost time, so that its goodbye was lost and it read as a crash.
