@@ -36,6 +36,23 @@ The simulation found the first two.
 - **A refused job is not free.** At three requests a second each, 1,118 of them on six peers with TLS left room for only 82 jobs. Such a job now asks every few seconds, and a source first dials three seeds, not all.
 - **A backlog is no lack of room** (1406). With 41 light jobs, one that started during an outage was refused for 22 s while the others caught up. While reports are late, jobs are now admitted as far as a quarter of one machine carries them at the usual cost.
 
+## No exception may raise the room
+
+The fix of 1406 gave room *because* a job was late, by a guess from the count of cores. On 64 cores one late job so took the room from -436 jobs to 467 (1842). Yet a backlog's CPU looks just like an overload, so no rule on one moment's figures can both keep 1406 and refuse 40 heavy jobs.
+
+| option | why not |
+|---|---|
+| Bound the guess by the measured event loop | A backlog fills the loop too, which brings 1406 back. |
+| Divide the CPU by the rate of reports | While a backlog is being taken in there are no reports yet. |
+| Apply the guess always | It ignores slow machines and heavy jobs, up to 87 jobs on four cores. |
+| **Apply it always, within what was last measured while all was well** | Chosen. The guess also stops at half of the loops' limit, about 140 jobs on three peers. While reports are late or a peer is lost, that memory bounds the measured room too. It lasts five minutes, or until cores are added. |
+
+A test draws 20,000 clusters and makes each worse in four ways. It found that late and stalled jobs diluted the events of new ones. By reading, new jobs diluted the share of late ones, and late jobs excused the others' stall. One exception is left: load that falls on only some peers can lower a unit's estimated cost by a tenth, as it shows that the peers do not share their cores.
+
+**Weights.** A container cannot see its siblings' weights, and a light thread's waits for a core say little of what it could get. So the default weight is taken for one core, and counts only against the time that other groups really take. That is too little for Kubernetes' older conversion to cgroup 2, by 2.5 times, which errs on the safe side.
+
+**Short jobs.** A stopped job counted at its full cost for a minute, so idle peers took 64 of 698 jobs of 2 s. It still keeps its place, but one that ran for under 20 s counts by the square of that part. If many such jobs all return and then stay, the cluster is overfull. Counting every stopped job by its duty would have given away the places of jobs that restart.
+
 ## Figures
 
 These are single runs of `bench/fleet/run_fleet.py --may-refuse` on five cores that the load shared, on a machine that was otherwise full.

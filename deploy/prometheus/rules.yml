@@ -144,12 +144,17 @@ groups:
 
       # A peer that is itself cut off is not ready, and has no say.
       - alert: HoldupCellLost
-        expr: max by (job) (holdup_cells_lost and on (job, instance) holdup_ready == 1) > 0
+        expr: >-
+          (
+            max by (job) (holdup_cells_lost and on (job, instance) holdup_ready == 1) > 0
+            or count by (job) (max by (job, cell) (holdup_peers_ready) == 0)
+            or max by (job) (holdup_cells) > count by (job) (count by (job, cell) (holdup_peers))
+          ) and on (job) holdup_ready == 1
         for: 1m
         labels:
           severity: critical
         annotations:
-          summary: "A cell of holdup does not answer, so its jobs may be unwatched"
+          summary: "A cell of holdup does not answer, has no ready peer or is not scraped, so its jobs may be unwatched"
           description: "The other cells' jobs are not affected. holdup status names the cell and its peers."
 
       - alert: HoldupPeerDown

@@ -404,6 +404,22 @@ tests:
               description: holdup status names them, and says what is short. Add peers or cores.
       - {eval_time: 4m, alertname: HoldupJobsRefused}
 
+  - name: a cell that has no ready peer, or that is not scraped, pages
+    interval: 1m
+    input_series:
+      - {series: 'holdup_ready{instance="a"}', values: 1x12}
+      - {series: 'holdup_cells{instance="a"}', values: 2x12}
+      - {series: 'holdup_cells_lost{instance="a"}', values: 0x12}
+      - {series: 'holdup_peers{instance="a",cell="1"}', values: 3x12}
+      - {series: 'holdup_peers_ready{instance="a",cell="1"}', values: 3x12}
+      - {series: 'holdup_peers{instance="d",cell="2"}', values: 3x7 stale}
+      - {series: 'holdup_peers_ready{instance="d",cell="2"}', values: 3 3 0 0 0 3 3 3 stale}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="HoldupCellLost"}', eval_time: 1m, exp_samples: []}
+      - {expr: &cell_pages 'count(ALERTS{alertname="HoldupCellLost",alertstate="firing"})', eval_time: 4m, exp_samples: [{value: 1}]}
+      - {expr: *cell_pages, eval_time: 7m, exp_samples: []}
+      - {expr: *cell_pages, eval_time: 10m, exp_samples: [{value: 1}]}
+
   - name: a lost cell pages once, and a small cell beside a large one lacks no peers
     interval: 1m
     input_series:

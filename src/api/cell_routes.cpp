@@ -33,8 +33,8 @@ void mark_cell(Json& list, cluster::CellNumber cell) {
 
 void append(Json& list, const Json& more) { list.insert(list.end(), more.begin(), more.end()); }
 
-Json cell_json(cluster::CellNumber number, bool answers, bool joined) {
-  return {{"cell", number}, {"answers", answers}, {"joined", joined}};
+Json cell_json(cluster::CellNumber number, bool answers, bool joined, bool serves) {
+  return {{"cell", number}, {"answers", answers}, {"joined", joined}, {"serves", serves}};
 }
 
 // Adds one cell's own status to the cluster's.
@@ -142,8 +142,9 @@ void add_cells_to_status(const Call& call, Json& body) {
   for (cluster::CellNumber number = 1; number <= count; ++number) {
     const cluster::CellState* other = cells.other(number);
     list.push_back(number == cells.own
-                       ? cell_json(number, true, cells.joined)
-                       : cell_json(number, other != nullptr && !other->is_lost(), other != nullptr && other->joined));
+                       ? cell_json(number, true, cells.joined, cells.serves)
+                       : cell_json(number, other != nullptr && !other->is_lost(), other != nullptr && other->joined,
+                                   other != nullptr && other->serves));
   }
   body["cells"] = std::move(list);
   if (call.is_for_own_cell()) return;

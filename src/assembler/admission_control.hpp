@@ -2,11 +2,13 @@
 //
 // One peer decides for all: the first, by address, that answers and follows the ledger. It counts what it has granted
 // until the ledger shows it, so hellos that race at different peers cannot take the same room. It also remembers the
-// jobs that it has refused, and the other peers copy that list for their readers. Nothing here is stored: a peer that
-// takes over works the room out from the ledger and the pings, and refused jobs keep asking.
+// jobs that it has refused. The other peers copy that list for their readers, and to answer those that ask out of turn.
+// Nothing here is stored: a peer that takes over works the room out from the ledger and the pings, and refused jobs
+// keep asking.
 #pragma once
 
 #include "assembler/capacity.hpp"
+#include "assembler/waiting_list.hpp"
 #include "cluster/admission.hpp"
 #include "cluster/context.hpp"
 
@@ -18,7 +20,7 @@ struct ListRefused : wire::PeerRequest<103> {
   MSGPACK_DEFINE()
 
   struct Reply {
-    std::map<std::string, std::pair<Nanos, Nanos>> jobs;  // how long ago each first asked, and last asked
+    WaitingList::Copy jobs;
     MSGPACK_DEFINE(jobs)
   };
 };
@@ -38,9 +40,6 @@ class AdmissionControl {
   std::size_t room();  // for jobs of the usual size
 
  private:
-  struct Refused {
-    Nanos since = 0, asked_at = 0;
-  };
   struct Grant {
     Nanos at = 0;
     double units = 0;
@@ -56,13 +55,16 @@ class AdmissionControl {
   bool is_placed(const std::string& job) const;
   // Why no job can begin now; empty if one can.
   std::string obstacle() const;
+  bool began_in_outage(const Admit& request) const;
   // When a job that is kept waiting is told that it is refused, and gives its backlog up.
-  Nanos end_of_wait(const Refused& job, bool began_in_outage) const;
+  Nanos end_of_wait(const WaitingList::Entry& job, const Admit& request) const;
   Admit::Reply decide(const Admit& request);
+  Admit::Reply keep_waiting(const Admit& request);
 
   cluster::Context& context_;
   const Options options_;
-  std::map<std::string, Refused> refused_;
+  WaitingList waiting_{context_.loop};
+  Gauge gauge_{options_.assured_jobs};
   std::map<std::string, Grant> grants_;  // that the last survey did not find in the ledger
   Nanos late_at_ = 0;                    // when a survey last found a job's reports late
   std::optional<Nanos> surveyed_at_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "assembler/capacity.hpp"
 #include "assembler/grouping.hpp"
 #include "base/assert.hpp"
 
@@ -46,6 +47,7 @@ wire::Task<wire::Locate::Reply> Planner::locate(wire::Locate request) {
   const cluster::Job* job = context_.ledger().job(request.job);
   if (job != nullptr) {
     reply.stream = job->record->stream;
+    reply.has_place = has_place(job, context_.open_window());
     reply.open_from = first_slice(job->record->decided + 1);
   }
   reply.suspects = suspects_.choose(job, request, context_.loop.now());

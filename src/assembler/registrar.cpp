@@ -38,7 +38,16 @@ constexpr const char* kHoldersInDoubt = "the holders of the job's first windows 
 wire::Hello::Reply defer(std::string reason) { return {.status = HelloStatus::retry, .reason = std::move(reason)}; }
 
 wire::Hello::Reply keep_out(const Admit::Reply& decision) {
-  return {.reason = decision.reason, .over_limit = decision.lasting, .unadmitted = decision.waits};
+  return {.reason = decision.reason,
+          .over_limit = decision.lasting,
+          .unadmitted = decision.waits,
+          .turn_in = decision.turn_in};
+}
+
+Admit request_for(const wire::Hello& hello, const wire::Statement& statement) {
+  const std::uint32_t workers = statement.launch.workers;
+  const auto processes = static_cast<std::uint32_t>(workers / std::max<std::size_t>(statement.lives.size(), 1));
+  return {{}, hello.job, workers, statement.window, 0, hello.was_refused, std::max(processes, 1U)};
 }
 
 // Reports may outlast the ledger's memory of their job.
@@ -94,7 +103,7 @@ wire::Task<wire::Hello::Reply> Registrar::hello(wire::Hello request) {
   } catch (const Error& error) {
     co_return wire::Hello::Reply{.status = HelloStatus::refused, .reason = error.what()};
   }
-  const Admit admit{{}, filing.job, filing.statement.launch.workers, filing.statement.window, 0, request.was_refused};
+  const Admit admit = request_for(request, filing.statement);
   const bool opens = opens_job(filing.statement, context_.ledger().job(filing.job));
   if (!routing_.is_home(filing.job) && (opens || routing_.cell_of(filing.job) != 0)) {
     const cells::PlaceJob placing{{}, admit};
@@ -112,7 +121,7 @@ wire::Task<wire::Hello::Reply> Registrar::hello(wire::Hello request) {
     co_return wire::Hello::Reply{.reason = cluster::too_many_workers(), .over_limit = true};
   }
   if (!has_place(context_.ledger().job(filing.job), context_.open_window())) {
-    if (std::string reason = obstacle(filing); !reason.empty()) co_return defer(std::move(reason));
+    if (std::string reason = obstacle(filing); !reason.empty()) co_return keep_out(admit.put_off(std::move(reason)));
     const Admit::Reply decision = co_await admission_.admit(admit);
     if (!decision.admitted) co_return keep_out(decision);
     filing.earliest = std::min(decision.earliest, context_.open_window());

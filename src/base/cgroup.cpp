@@ -48,6 +48,14 @@ std::optional<std::int64_t> next_limit(std::istream& in) {
   return in >> value && value > 0 && value < kUnlimitedFrom ? std::optional(value) : std::nullopt;
 }
 
+std::optional<std::int64_t> cpu_used_by(const fs::path& group) {
+  std::int64_t used = 0;
+  if (std::ifstream(group / "cpuacct.usage") >> used) return used;
+  std::string name;
+  if (std::ifstream(group / "cpu.stat") >> name >> used && name == "usage_usec") return used * 1000;
+  return std::nullopt;
+}
+
 template <class T>
 void lower(std::optional<T>& limit, T value) {
   limit = std::min(limit.value_or(value), value);
@@ -73,6 +81,22 @@ std::vector<fs::path> cgroup_directories(const fs::path& root, std::string_view 
   return {};
 }
 
+std::vector<CpuWeight> read_cpu_weights(const fs::path& root) {
+  constexpr double kDefaultWeight = 100, kDefaultShares = 1024;
+  std::vector<CpuWeight> weights;
+  const auto read = [&](const fs::path& group, const char* file, double one_core) {
+    double weight = 0;
+    if (std::ifstream(group / file) >> weight)
+      weights.push_back({std::max(weight, 1.0) / one_core, cpu_used_by(group)});
+  };
+  for (const fs::path& group : cgroup_directories(root, "")) read(group, "cpu.weight", kDefaultWeight);
+  for (const fs::path& group : cgroup_directories(root, "cpu")) {
+    const bool is_root = std::ifstream(group / "release_agent").is_open();
+    if (!is_root) read(group, "cpu.shares", kDefaultShares);
+  }
+  return weights;
+}
+
 CgroupLimits read_cgroup_limits(const fs::path& root) {
   CgroupLimits limits;
   const auto read_memory = [&](const fs::path& path) {
@@ -91,16 +115,12 @@ CgroupLimits read_cgroup_limits(const fs::path& root) {
     read_memory(group / "memory.max");
     read_memory(group / "memory.high");
     std::ifstream both(group / "cpu.max");
-    if (!read_quota(both, both)) continue;
-    std::ifstream usage(group / "cpu.stat");  // begins with "usage_usec N"
-    limits.cpu_used = next_limit(usage.ignore(sizeof "usage_usec")).value_or(0) * 1000;
+    if (read_quota(both, both)) limits.cpu_used = cpu_used_by(group).value_or(0);
   }
   for (const fs::path& group : cgroup_directories(root, "memory")) read_memory(group / "memory.limit_in_bytes");
   for (const fs::path& group : cgroup_directories(root, "cpu")) {
     std::ifstream quota(group / "cpu.cfs_quota_us"), period(group / "cpu.cfs_period_us");
-    if (!read_quota(quota, period)) continue;
-    std::ifstream usage(group / "cpuacct.usage");
-    limits.cpu_used = next_limit(usage).value_or(0);
+    if (read_quota(quota, period)) limits.cpu_used = cpu_used_by(group).value_or(0);
   }
   return limits;
 }

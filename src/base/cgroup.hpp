@@ -16,6 +16,15 @@ struct CgroupLimits {
   std::int64_t cpu_used = 0;    // nanoseconds, by all processes of the group that has that quota
 };
 
+// What a group's CPU weight secures it while its siblings are busy. Theirs cannot be seen from a container, so the
+// default weight is taken for one core, as Kubernetes and Slurm take it.
+struct CpuWeight {
+  double cores = 0;
+  std::optional<std::int64_t> used;  // nanoseconds, by all its processes
+};
+
+// Of each group that has siblings, from the top down to the process's own.
+std::vector<CpuWeight> read_cpu_weights(const std::filesystem::path& root);
 // `root` is where /proc and the groups' mounts are found.
 CgroupLimits read_cgroup_limits(const std::filesystem::path& root = "/");
 // The process's own group and those above it, for a controller of version 1, or in version 2 if `controller` is empty.

@@ -35,8 +35,14 @@ std::map<int, Nanos> read_spare_times(const std::filesystem::path& root) {
     int core = 0;
     Nanos user = 0, nice = 0, system = 0, idle = 0, awaiting_disk = 0;
     std::istringstream(line.substr(3)) >> core >> user >> nice >> system >> idle >> awaiting_disk;
-    if (CPU_ISSET(core, &allowed)) spare[core] = (idle + awaiting_disk) * tick;
+    spare[core] = (idle + awaiting_disk) * tick;
   }
+  const auto is_allowed = [&](const auto& core) { return CPU_ISSET(core.first, &allowed); };
+  // LXCFS lists only a container's cores, and numbers them from 0, while the mask keeps the host's numbers.
+  const bool is_renumbered = !spare.empty() && spare.rbegin()->first + 1 == std::ssize(spare) &&
+                             std::ranges::count_if(spare, is_allowed) < CPU_COUNT(&allowed);
+  std::erase_if(
+      spare, [&](const auto& core) { return is_renumbered ? core.first >= CPU_COUNT(&allowed) : !is_allowed(core); });
   return spare;
 }
 
@@ -49,7 +55,8 @@ CpuUse CpuMeter::read(Nanos now, int member) {
                     .loop = cpu_time(CLOCK_THREAD_CPUTIME_ID),
                     .member = cpu_time_of(member),
                     .group = limits.cpu_used,
-                    .spare = read_spare_times(root_)};
+                    .spare = read_spare_times(root_),
+                    .weights = read_cpu_weights(root_)};
   const std::optional<Times> before = std::exchange(last_, times);
   if (!before || now <= before->at) return {};
   // A member that has been started again counts from nothing.
@@ -63,6 +70,14 @@ CpuUse CpuMeter::read(Nanos now, int member) {
     spare += rate(before->spare.at(core), time);
   }
   const double own = rate(before->process, times.process) + rate(before->member, times.member);
+  // A group can have what its siblings leave, or else what its weight secures.
+  double obtainable = cores, used_above = cores - spare;
+  for (std::size_t level = 0; level < std::min(before->weights.size(), times.weights.size()); ++level) {
+    const CpuWeight &then = before->weights[level], &group = times.weights[level];
+    const double used = group.used && then.used ? std::max(rate(*then.used, *group.used), own) : own;
+    obtainable = std::min(obtainable, std::max(cores - (used_above - used), group.cores));
+    if (group.used) used_above = std::min(used_above, used);
+  }
   if (limits.cores) {
     cores = std::min(cores, *limits.cores);
     spare = std::min(spare, *limits.cores - rate(before->group, times.group));
@@ -70,7 +85,8 @@ CpuUse CpuMeter::read(Nanos now, int member) {
   return {.cores = cores,
           .busy = std::min(std::max(cores - spare, own), cores),
           .own = own,
-          .loop = rate(before->loop, times.loop)};
+          .loop = rate(before->loop, times.loop),
+          .withheld = std::max(cores - obtainable, 0.0)};
 }
 
 }  // namespace holdup

@@ -22,6 +22,7 @@ class CpuMeter {
   struct Times {
     Nanos at = 0, process = 0, loop = 0, member = 0, group = 0;
     std::map<int, Nanos> spare;  // of each core that the process may run on
+    std::vector<CpuWeight> weights;
   };
 
   std::filesystem::path root_;

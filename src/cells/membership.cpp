@@ -43,7 +43,14 @@ CellNumber Membership::own() const {
 std::vector<wire::Address> Membership::live_peers() const {
   std::vector<wire::Address> live = context_.roll.responsive_peers();
   std::erase_if(live, [this](const wire::Address& peer) { return !context_.roll.health(peer)->following; });
+  std::ranges::stable_partition(live, [this](const wire::Address& peer) { return context_.roll.health(peer)->ready; });
   return live;
+}
+
+bool Membership::serves() const {
+  const std::vector<wire::Address> live = live_peers();
+  const WindowId now = context_.open_window();
+  return now != 0 && context_.ledger().spans_end() >= now && !live.empty() && context_.roll.health(live.front())->ready;
 }
 
 cluster::CellState Membership::state_of(CellNumber cell) const {
@@ -53,11 +60,13 @@ cluster::CellState Membership::state_of(CellNumber cell) const {
   if (cell == own()) {
     state.live = live_peers();
     state.joined = context_.mirror.fresh() && has_joined(context_.ledger());
-    state.room = state.joined ? options_.room() : 0;
+    state.serves = serves();
+    state.room = state.joined && state.serves ? options_.room() : 0;
   } else if (contact(cell)) {
     state.live = neighbours_.at(cell).last.live;
     state.room = neighbours_.at(cell).last.room;
     state.joined = neighbours_.at(cell).last.joined;
+    state.serves = neighbours_.at(cell).last.serves;
   }
   return state;
 }
@@ -70,9 +79,16 @@ std::optional<wire::Address> Membership::contact(CellNumber cell) const {
   return answers ? std::optional(neighbour.contact) : std::nullopt;
 }
 
+void Membership::pass_over(CellNumber cell, const wire::Address& peer) {
+  if (!context_.ledger().cells || !context_.ledger().cells->all.contains(cell)) return;
+  const std::vector<wire::Address>& peers = context_.ledger().cells->all.at(cell).peers;
+  std::uint64_t& turn = neighbours_.at(cell).turn;
+  if (peers[turn % peers.size()] == peer) ++turn;
+}
+
 cluster::CellsView Membership::view() const {
   if (is_alone()) return {};
-  cluster::CellsView view{.own = own(), .joined = has_joined(context_.ledger())};
+  cluster::CellsView view{.own = own(), .joined = has_joined(context_.ledger()), .serves = serves()};
   for (const auto& [number, neighbour] : neighbours_) view.others.push_back(state_of(number));
   if (context_.mirror.fresh() && !has_joined(context_.ledger())) {
     const std::string reason = trouble_.empty() ? obstacle() : trouble_;
@@ -122,7 +138,10 @@ wire::Task<Visit::Reply> Membership::answer(Visit visit) {
 
   Visit::Reply reply{.number = number, .cells = merged(number, visit.from, {}).all};
   if (!visit.cells.empty()) {
-    const cluster::Cells cells = merged(number, visit.from, visit.cells);
+    cluster::Cells cells = merged(number, visit.from, visit.cells);
+    // A lone cell knows every name, so it need not wait for its first neighbour, which may never answer.
+    if (is_alone() && number == 1 && visit.is_new && visit.from == 2 && cells.count() == 2)
+      cells.joined_after = context_.ledger().restored_through;
     if (visit.joins || !context_.ledger().cells || cells != *context_.ledger().cells) {
       const bool is_stored = co_await store(cells);
       if (!is_stored && visit.joins) throw Error("its ledger is busy");
@@ -131,7 +150,8 @@ wire::Task<Visit::Reply> Membership::answer(Visit visit) {
   }
   reply.live = live_peers();
   reply.joined = has_joined(context_.ledger());
-  reply.room = reply.joined ? options_.room() : 0;
+  reply.serves = serves();
+  reply.room = reply.joined && reply.serves ? options_.room() : 0;
   reply.boot = context_.self.boot;
   reply.revision = context_.ledger().revision;
   if (!visit.names_after) co_return reply;
@@ -216,8 +236,9 @@ wire::Task<> Membership::watch(CellNumber cell) {
     co_await wire::sleep(context_.loop, pause);
     const bool is_visited = co_await visit(cell, false);
     // News of room and of lost peers matters most while a cell joins, and as another peer is tried.
-    const bool is_steady =
-        is_visited ? has_joined(context_.ledger()) && neighbours_.at(cell).last.joined : !contact(cell);
+    const bool is_steady = is_visited ? has_joined(context_.ledger()) && neighbours_.at(cell).last.joined &&
+                                            neighbours_.at(cell).last.serves
+                                      : !contact(cell);
     pause = is_steady && is_visited ? kVisitEvery : is_steady || is_visited ? kJoinEvery : kVisitAgainAfter;
   }
 }
@@ -229,6 +250,7 @@ wire::Task<bool> Membership::visit(CellNumber cell, bool joins) {
   const wire::Address peer = peers[neighbour.turn % peers.size()];
   const bool is_member = has_joined(context_.ledger());
   Visit request{.from = own(), .to = cell, .joins = joins};
+  request.is_new = joins && !context_.ledger().cells->joined_after && owned_names(context_.ledger(), 0).empty();
   if (joins || (is_member && leads())) {
     request.cells = merged(own(), 0, {}).all;
     request.names_after = joins || peer != neighbour.contact ? 0 : neighbour.copied;

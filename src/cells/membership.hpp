@@ -25,6 +25,10 @@ class Membership {
   cluster::CellState state_of(CellNumber cell) const;
   // The peer of another cell that answered last. Nothing if the cell is lost.
   std::optional<wire::Address> contact(CellNumber cell) const;
+  // That peer has failed a call, though it may pass every visit, so the next visit is to another.
+  void pass_over(CellNumber cell, const wire::Address& peer);
+  // Whether this cell can take events, and has a peer that is ready.
+  bool serves() const;
   cluster::CellsView view() const;
 
  private:

@@ -16,7 +16,8 @@ struct Visit : wire::PeerRequest<110> {
   // If set, the reply has the names that the cell has taken since that revision, from `first_name` on.
   std::optional<ledger::Revision> names_after;
   std::string first_name;
-  MSGPACK_DEFINE(from, to, cells, joins, names_after, first_name)
+  bool is_new = false;  // the caller has never joined, and has no names
+  MSGPACK_DEFINE(from, to, cells, joins, names_after, first_name, is_new)
 
   struct Reply {
     CellNumber number = 0;
@@ -28,7 +29,8 @@ struct Visit : wire::PeerRequest<110> {
     ledger::Revision revision = 0;
     std::vector<std::string> names;
     std::string next_name;  // if there are more
-    MSGPACK_DEFINE(number, cells, live, joined, room, boot, revision, names, next_name)
+    bool serves = false;
+    MSGPACK_DEFINE(number, cells, live, joined, room, boot, revision, names, next_name, serves)
   };
 };
 

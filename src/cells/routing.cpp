@@ -25,7 +25,7 @@ PlaceJob::Reply awaiting(CellNumber lost) {
 
 }  // namespace
 
-Routing::Routing(cluster::Context& context, const Membership& membership, Admitter admit)
+Routing::Routing(cluster::Context& context, Membership& membership, Admitter admit)
     : context_(context), membership_(membership), admit_(std::move(admit)) {
   context.router.on<PlaceJob>([this](PlaceJob request) { return take(std::move(request)); });
   context.router.on<WantName>([this](WantName request) { return answer(std::move(request)); });
@@ -54,7 +54,7 @@ CellNumber Routing::choose(const std::string& stem) const {
   const CellNumber count = context_.ledger().cells ? context_.ledger().cells->count() : 0;
   for (CellNumber number = 1; number <= count; ++number) {
     const cluster::CellState cell = membership_.state_of(number);
-    if (!cell.joined) continue;
+    if (!cell.joined || !cell.serves) continue;
     const double draw = std::ldexp(static_cast<double>(hash(fmt::format("{}/{}", number, stem)) >> 12U) + 0.5, -52);
     best = std::max(best, {(static_cast<double>(cell.room) + kLeastWeight) / -std::log(draw), number});
   }
@@ -70,7 +70,10 @@ wire::Task<Routing::Route> Routing::place(PlaceJob request) {
     reply = co_await take(request);
   } else if (const auto peer = membership_.contact(target)) {
     const auto answer = co_await wire::call(context_.network, *peer, request, kPlaceTimeout);
-    reply = answer.value_or(not_now(fmt::format("cell {} is slow to answer", target)));
+    if (!answer) membership_.pass_over(target, *peer);
+    reply = answer.value_or(
+        PlaceJob::Reply{.refusal = request.job.put_off(fmt::format("cell {} is slow to answer", target))});
+    reply.refusal.waits |= !answer;
   }
   if (is_home(stem)) co_return Route{};
   if (reply.owner == membership_.own()) reply = not_now("the job is being placed");
@@ -83,12 +86,16 @@ wire::Task<Routing::Route> Routing::place(PlaceJob request) {
 wire::Task<PlaceJob::Reply> Routing::take(PlaceJob request) {
   const std::string stem = cluster::stem_of(request.job.job);
   if (owns(context_.ledger(), stem)) co_return PlaceJob::Reply{.owner = membership_.own()};
-  if (!context_.mirror.fresh() || !has_joined(context_.ledger()))
-    co_return not_now(fmt::format("cell {} is not ready for new jobs", membership_.own()));
-  if (!claiming_.insert(stem).second) co_return not_now("the job is being placed");
+  if (!context_.mirror.fresh() || !has_joined(context_.ledger()) || !membership_.serves())
+    co_return PlaceJob::Reply{
+        .refusal = request.job.put_off(fmt::format("cell {} is not ready for new jobs", membership_.own()))};
+  // Each process of a refused job asks at the same turn, and none must be told to ask again at once.
   PlaceJob::Reply reply;
   if (request.admits) reply.refusal = co_await admit_(request.job);
-  if (!request.admits || reply.refusal.admitted) reply = co_await claim(stem);
+  if (request.admits && !reply.refusal.admitted) co_return reply;
+  if (owns(context_.ledger(), stem)) co_return PlaceJob::Reply{.owner = membership_.own()};
+  if (!claiming_.insert(stem).second) co_return not_now("the job is being placed");
+  reply = co_await claim(stem);
   claiming_.erase(stem);
   co_return reply;
 }
@@ -96,15 +103,19 @@ wire::Task<PlaceJob::Reply> Routing::take(PlaceJob request) {
 wire::Task<PlaceJob::Reply> Routing::claim(std::string stem) {
   if (!has_joined(context_.ledger())) co_return not_now("the cell is not ready for new jobs");
   const cluster::Ref<cluster::Cells> cells = context_.ledger().cells;
+  const Nanos began = context_.loop.now();
   cluster::Stored<cluster::NameRecord> record = record_of(context_.ledger(), stem);
-  std::map<CellNumber, wire::Promise<wire::Outcome<WantName::Reply>>> asked;
+  std::map<std::pair<CellNumber, wire::Address>, wire::Promise<wire::Outcome<WantName::Reply>>> asked;
   for (const auto& [number, entry] : cells->all) {
     if (const auto peer = membership_.contact(number))
-      asked.emplace(number, wire::call(context_.network, *peer, WantName{{}, cells->own, number, stem}, kWantTimeout));
+      asked.emplace(std::pair(number, *peer),
+                    wire::call(context_.network, *peer, WantName{{}, cells->own, number, stem}, kWantTimeout));
   }
   std::set<CellNumber> answered{cells->own}, suspects = record.wanted_by;
-  for (const auto& [number, promise] : asked) {
+  for (const auto& [whom, promise] : asked) {
+    const CellNumber number = whom.first;
     const auto reply = co_await promise;
+    if (!reply && context_.loop.now() - began >= kWantTimeout) membership_.pass_over(number, whom.second);
     if (!reply) continue;
     if (reply->owns) co_return PlaceJob::Reply{.owner = number};
     answered.insert(number);

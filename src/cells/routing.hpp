@@ -15,7 +15,7 @@ class Routing {
     std::optional<cluster::Admit::Reply> refusal;
   };
 
-  Routing(cluster::Context& context, const Membership& membership, Admitter admit);
+  Routing(cluster::Context& context, Membership& membership, Admitter admit);
 
   // Whether this cell may run the job. While it is alone, a job is created only on the conditions of `while_home`.
   bool is_home(const std::string& job) const;
@@ -28,14 +28,14 @@ class Routing {
   wire::Task<Route> place(PlaceJob request);
 
  private:
-  // Among the cells that answer, by the name and with weights by their room.
+  // Among the cells that answer and serve, by the name and with weights by their room.
   CellNumber choose(const std::string& stem) const;
   wire::Task<PlaceJob::Reply> take(PlaceJob request);
   wire::Task<PlaceJob::Reply> claim(std::string stem);
   wire::Task<WantName::Reply> answer(WantName request);
 
   cluster::Context& context_;
-  const Membership& membership_;
+  Membership& membership_;
   const Admitter admit_;
   std::set<std::string> claiming_;
 };

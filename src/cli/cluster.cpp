@@ -42,6 +42,24 @@ Json parse(const std::string& body) {
   return parsed;
 }
 
+// How well a peer's list of jobs serves a command. The peers of a cell that is cut off are ready, but lack the others.
+struct Merit {
+  bool is_ready = false;
+  bool suffices = false;     // it has the job that is named, or lacks no cell; or at most one, if no job is named
+  std::ptrdiff_t cells = 0;  // less one for each that it lacks
+
+  Merit() = default;
+  Merit(const Json& list, const std::string& name)
+      : is_ready(list.value("ready", false)), cells(-std::ssize(list.value("lacking_cells", Json::array()))) {
+    const auto is_it = [&](const Json& job) {
+      return job.value("job", "") == name && !job.value("unavailable", false);
+    };
+    suffices =
+        cells == 0 || (name.empty() ? cells == -1 : std::ranges::any_of(list.value("jobs", Json::array()), is_it));
+  }
+  auto operator<=>(const Merit&) const = default;
+};
+
 }  // namespace
 
 void ClusterOptions::add_to(CLI::App& app) {
@@ -90,19 +108,21 @@ Json Cluster::find_peer(std::map<std::string, std::string>& complaints) {
   const auto tried = std::ranges::stable_partition(peers_, is_untried);
   std::optional<std::size_t> best;
   Json jobs;
+  Merit most;
   const std::string all = "/api/v1/jobs", path = job_.empty() ? all : all + "?job=" + api::percent_encode(job_);
   race({peers_.begin(), tried.begin()}, path, kFindPatience, [&](std::size_t peer, auto& answer) {
     const auto complaint = complaint_from([&] {
       Json listed = parse(answer.get());
       const bool lacks_job = !job_.empty() && listed.value("jobs", Json()).empty();
-      jobs = lacks_job ? parse(peers_[peer].get(all, kFindPatience)) : std::move(listed);
-    });
-    if (complaint) {
-      complaints[peers_[peer].url()] = *complaint;
-    } else {
+      if (lacks_job) listed = parse(peers_[peer].get(all, kFindPatience));
+      const Merit merit(listed, job_);
+      if (best && merit < most) return;
       best = peer;
-    }
-    return !complaint && jobs.value("ready", false);
+      most = merit;
+      jobs = std::move(listed);
+    });
+    if (complaint) complaints[peers_[peer].url()] = *complaint;
+    return most.is_ready && most.suffices;
   });
   found_ = best.has_value();
   if (best) {

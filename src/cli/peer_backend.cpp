@@ -58,7 +58,8 @@ wire::Task<> PeerBackend::refresh_status() {
     const bool with_jobs = loop_.now() >= jobs_due_at;
     peer::Status status = node_.status(with_jobs);
     if (with_jobs) {
-      jobs_due_at = loop_.now() + std::min(std::ssize(status.jobs) * kRefreshLaterPerJob, kSecond);
+      const auto jobs = std::ssize(status.jobs) + std::ssize(status.admission->refused);
+      jobs_due_at = loop_.now() + std::min(jobs * kRefreshLaterPerJob, kSecond);
       of_jobs = status.refusals;
     }
     status.refusals = of_jobs;

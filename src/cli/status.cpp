@@ -45,9 +45,10 @@ Table cells_table(const Json& status) {
     const auto number = [&](const char* name) {
       return cell.value(name, Json()).is_null() ? "" : cell.at(name).dump();
     };
-    const Table::Cell state = !cell.at("answers") ? Table::Cell("does not answer", Style::alarm)
-                              : cell.at("joined") ? Table::Cell("ready", Style::good)
-                                                  : Table::Cell("joining", Style::warning);
+    const Table::Cell state = !cell.at("answers")          ? Table::Cell("does not answer", Style::alarm)
+                              : !cell.at("joined")         ? Table::Cell("joining", Style::warning)
+                              : cell.value("serves", true) ? Table::Cell("ready", Style::good)
+                                                           : Table::Cell("not ready", Style::alarm);
     table.add({number("cell"), state, number("running_jobs"), number("room_for_jobs")});
   }
   return table;

@@ -57,6 +57,7 @@ struct CellState {
   std::vector<wire::Address> live;   // those that can answer; none while the cell is lost
   std::size_t room = 0;              // for jobs
   bool joined = false;
+  bool serves = false;  // it can take events, and has a peer that is ready
 
   bool is_lost() const { return live.empty(); }
 };
@@ -64,7 +65,7 @@ struct CellState {
 // What a peer can tell of the cells. It is empty in a cluster of one.
 struct CellsView {
   CellNumber own = 0;
-  bool joined = false;
+  bool joined = false, serves = false;
   std::vector<CellState> others;  // by number
   std::vector<std::string> problems;
 

@@ -40,6 +40,7 @@ class Dialer::Line final : public Connection {
         calls_.size() >= kMaxCalls) {
       return dialer_.fail(address_, std::move(respond), "too many requests are waiting for it");
     }
+    is_wanted_ = true;
     const std::uint64_t id = ++last_id_;
     asio::steady_timer timer(loop_.io(), std::chrono::nanoseconds(timeout));
     calls_.try_emplace(id, std::move(respond), std::move(timer), !is_for_any_peer(request.type))
@@ -48,6 +49,11 @@ class Dialer::Line final : public Connection {
         });
     if (!silent_since_) silent_since_ = loop_.now();
     send(id, std::move(request));
+  }
+
+  void hang_up() {
+    is_wanted_ = false;
+    close_if_done();
   }
 
   // A look-up is never abandoned, so a slow resolver costs one thread for each address, and still gets through.
@@ -81,6 +87,12 @@ class Dialer::Line final : public Connection {
   };
 
   std::shared_ptr<Line> self() { return std::static_pointer_cast<Line>(shared_from_this()); }
+
+  void close_if_done() {
+    if (is_wanted_ || !calls_.empty()) return;
+    unanswered_ = false;
+    close("");
+  }
 
   void connect(const std::vector<Tcp::endpoint>& candidates, const std::string& failure = "") {
     untried_.assign(candidates.begin(), candidates.end());
@@ -133,6 +145,7 @@ class Dialer::Line final : public Connection {
     if (!call) return;
     withdraw(id);
     dialer_.fail(address_, std::move(call.mapped().respond), "no answer in time");
+    close_if_done();
     if (!silent_since_ || (!socket().is_open() && connecting_.empty())) return;
     const bool shaking_hands = socket().is_open() && !greeted();
     const Nanos patience = shaking_hands ? std::max(kMaxSilence, dialer_.handshake_patience_[address_]) : kMaxSilence;
@@ -158,6 +171,7 @@ class Dialer::Line final : public Connection {
     } else if (alias_since_ && calls_.empty() && loop_.now() - *alias_since_ > kLongestUnderAlias) {
       leave_alias("");
     }
+    close_if_done();
     call.mapped().respond(std::move(frame));
   }
 
@@ -173,6 +187,8 @@ class Dialer::Line final : public Connection {
       return close("it runs an earlier release of holdup: upgrade all peers together");
     }
     dialer_.greeted_ = true;
+    if (std::error_code gone; dialer_.on_reached)
+      dialer_.on_reached(socket().remote_endpoint(gone).address().to_string());
     if (tls() && !tls()->resumed()) dialer_.ticket_ = tls()->ticket();
     if (answer.head != address_) alias_since_ = loop_.now();
     set_greeted();
@@ -221,6 +237,7 @@ class Dialer::Line final : public Connection {
   std::optional<Nanos> alias_since_;   // when it was greeted, if by a peer that has another address
   bool unanswered_ = false;            // connected, but no frame has come yet
   bool refused_ = false;               // the peer has said why it hangs up
+  bool is_wanted_ = true;              // beyond its present calls
   bool distrust_ = false;              // either side has rejected the other's credentials
 };
 
@@ -258,6 +275,10 @@ void Dialer::give_notice(const Address& to) {
   const auto line = lines_[{to, Use::notice}] = std::make_shared<Line>(*this, to, Use::notice);
   loop_.after(kMaxHandshakeSilence, [line] { line->close(""); });
   line->dial();
+}
+
+void Dialer::hang_up(const Address& to) {
+  if (const auto line = lines_.find({to, Use::general}); line != lines_.end()) line->second->hang_up();
 }
 
 void Dialer::fail(const Address& to, Network::Respond respond, const std::string& reason) {

@@ -16,9 +16,11 @@ class Dialer {
 
   // As Network::call, for a request that is within the limits.
   void call(const Address& to, Frame request, Nanos timeout, Network::Respond respond);
+  void hang_up(const Address& to);  // as Network::hang_up
 
-  std::function<void(const std::string&)> on_distrust;  // as in Runtime
-  std::string introduction;                             // likewise
+  std::function<void(const std::string&)> on_distrust;      // as in Runtime
+  std::string introduction;                                 // likewise
+  std::function<void(const std::string& host)> on_reached;  // a peer has answered the greeting from that IP address
 
  private:
   class Line;

@@ -5,6 +5,7 @@
 #include "base/error.hpp"
 #include "base/limits.hpp"
 #include "wire/connection.hpp"
+#include "wire/connection_limit.hpp"
 #include "wire/rpc.hpp"
 #include "wire/source_protocol.hpp"
 
@@ -14,48 +15,58 @@ namespace {
 constexpr std::size_t kSessionBytes = 3 * kMaxFrameBytes;  // of the pools, and again of unsent replies
 constexpr std::size_t kSmallRequestBytes = 16 * kKiB;
 constexpr std::size_t kReservedPart = 16;  // one in this many of a pool's bytes is for small requests
+constexpr std::size_t kGuestsPart = 4;     // of the sources' pool
 constexpr std::size_t kRequestOverheadBytes = 2 * kKiB;
 constexpr std::size_t kMaxGreetingBytes = kKiB + kMaxNameBytes;
 constexpr std::size_t kMaxSourceHeadBytes = 64 * kKiB;
 constexpr std::size_t kMaxSourceReplyBytes = 4 * kMiB;
 
 constexpr std::size_t kMaxStrangers = 8, kMaxRefusedJobs = 1024;
-constexpr std::size_t kMaxSessions = 20000;
-constexpr std::size_t kIdleSessionBytes = 24 * kKiB;  // with TLS, and its socket in the kernel
-constexpr int kMaxStalledSweeps = 10;  // counted rather than timed, so that a pause of this process drops nobody
+constexpr std::size_t kPeerHostsPart = 20;  // of the connections
+constexpr int kMaxStalledSweeps = 10;       // counted rather than timed, so that a pause of this process drops nobody
+constexpr int kSweepsOfClaim = 10, kSweepsForFirstRequest = 2;
 constexpr Nanos kAcceptRetry = 100 * kMillisecond;
+constexpr int kAcceptsInTurn = 64;
+constexpr StreamId kOthersHandshakes = 0, kPeersHandshakes = 1;
 constexpr const char* kDistrusts = "it does not trust this cluster's certificate";
 constexpr const char* kOtherRelease =
     "it is of another release of holdup: upgrade all peers together, and restart a job from before 0.6 with the "
     "cluster's own library or jar";
 
 // Raises the limit on open files, and leaves a quarter of it to the rest of the process.
-std::size_t session_limit(std::size_t memory_bytes) {
+std::size_t session_limit(const MemoryBudget& memory) {
   rlimit files{};
   getrlimit(RLIMIT_NOFILE, &files);
   files.rlim_cur = files.rlim_max;
   setrlimit(RLIMIT_NOFILE, &files);
-  return std::min<std::size_t>({kMaxSessions, files.rlim_cur / 4 * 3, memory_bytes / kIdleSessionBytes});
+  return std::min<std::size_t>(files.rlim_cur / 4 * 3, most_connections(memory));
+}
+
+bool tells_of_place(const Frame& reply) {
+  if (reply.type != Locate::kType) return false;
+  const auto located = outcome_of<Locate::Reply>(reply);
+  return located && located->has_place;
 }
 
 }  // namespace
 
 class Listener::Session final : public Connection {
  public:
-  explicit Session(Listener& listener) : Connection(listener.loop_.io()), listener_(listener) {}
+  Session(Listener& listener, std::string host)
+      : Connection(listener.loop_.io()), listener_(listener), host_(std::move(host)) {}
 
   void start(Tcp::socket accepted) {
     socket() = std::move(accepted);
-    std::error_code gone;
-    host_ = socket().remote_endpoint(gone).address().to_string();
     if (listener_.tls_) {
+      const StreamId queue = listener_.peer_hosts_.contains(host_) ? kPeersHandshakes : kOthersHandshakes;
       use_tls(*listener_.tls_, asio::ssl::stream_base::server)
-          .shake_hands_by(std::bind_front(&EventLoop::offload, &listener_.loop_, Lane::handshake, StreamId{0}));
+          .shake_hands_by(std::bind_front(&EventLoop::offload, &listener_.loop_, Lane::handshake, queue));
     }
     open();
   }
 
   void sweep() {
+    if (is_job() && !as_guest_ && --sweeps_left_ == 0) become_guest(listener_.guests_.begin());
     if (greeted() && !mid_read() && !mid_write()) stalled_sweeps_ = 0;
     if (++stalled_sweeps_ > kMaxStalledSweeps) drop();
     if (revoked_at_ && listener_.loop_.now() - *revoked_at_ >= listener_.revoke_after_) close("");
@@ -72,9 +83,36 @@ class Listener::Session final : public Connection {
   struct Charge {
     std::size_t* pool = nullptr;
     std::size_t bytes = 0;
+    bool is_guests = false;
   };
 
   std::shared_ptr<Session> self() { return std::static_pointer_cast<Session>(shared_from_this()); }
+
+  bool is_job() const { return role_ == Role::source && greeted() && !closed(); }
+
+  void give_up_standing() {
+    if (std::exchange(has_claim_, false)) --listener_.claims_;
+    if (as_guest_) listener_.guests_.erase(*std::exchange(as_guest_, std::nullopt));
+  }
+
+  void become_guest(std::list<Session*>::iterator before) {
+    give_up_standing();
+    as_guest_ = listener_.guests_.insert(before, this);
+  }
+
+  void claim() {
+    if (!is_job() || (!has_claim_ && listener_.are_claims_used_up())) return;
+    give_up_standing();
+    has_claim_ = true;
+    ++listener_.claims_;
+    sweeps_left_ = kSweepsOfClaim;
+  }
+
+  void review_standing(const Frame& reply) {
+    if (!is_job() || (has_claim_ && sweeps_left_ > kSweepsOfClaim / 2)) return;
+    if (tells_of_place(reply)) claim();
+    if (!has_claim_) become_guest(listener_.guests_.end());
+  }
 
   bool on_header(const FrameHeader& header) override {
     if (greeted() != (header.id != kGreetingId)) throw Error("the greeting must come first, and once");
@@ -91,16 +129,22 @@ class Listener::Session final : public Connection {
     if (role_ == Role::source && header.head_bytes > kMaxSourceHeadBytes) {
       return refuse(header.id, "a source's request may have a head of at most 64 KiB");
     }
+    if (header.type == Put::kType) claim();
+    if (as_guest_) become_guest(listener_.guests_.end());
+    // A Locate is answered at once, and shows whether its caller is a guest.
     const Charge charge{from_source ? &listener_.source_pool_bytes_ : &listener_.peer_pool_bytes_,
-                        kRequestOverheadBytes + header.body_bytes() + sizeof(Blob) * header.blob_count};
+                        kRequestOverheadBytes + header.body_bytes() + sizeof(Blob) * header.blob_count,
+                        is_job() && !has_claim_ && header.type != Locate::kType};
     const std::size_t capacity = from_source ? listener_.memory_.source_requests : listener_.memory_.peer_requests;
     const std::size_t reserved = capacity / kReservedPart;
     const std::size_t needed = charge.bytes + (charge.bytes > kSmallRequestBytes ? reserved : 0);
-    if ((*charge.pool + needed > capacity && *charge.pool > reserved) || charged_bytes_ + needed > kSessionBytes) {
+    if ((*charge.pool + needed > capacity && *charge.pool > reserved) || charged_bytes_ + needed > kSessionBytes ||
+        (charge.is_guests && listener_.guests_bytes_ > capacity / kGuestsPart)) {
       return refuse(header.id, "the peer is busy: too many requests are waiting for it");
     }
     *charge.pool += charge.bytes;
     charged_bytes_ += charge.bytes;
+    if (charge.is_guests) listener_.guests_bytes_ += charge.bytes;
     arriving_ = charge;
     if (from_source && header.blob_count > 0) listener_.loop_.note_arrival(charge.bytes);
     return true;
@@ -129,7 +173,7 @@ class Listener::Session final : public Connection {
     }
     const std::string protocol(greeting.blobs.size() < 2 ? "" : greeting.blobs[1].view());
     if (protocol == kJobsProtocol) role_ = Role::source;
-    if (role_ == Role::source) require_place_for_source();
+    if (role_ == Role::source && listener_.are_claims_used_up()) throw Error("the peer has too many connections");
     if (protocol != kJobsProtocol && protocol != kProtocol) {
       listener_.note_stranger(host_, kOtherRelease);
       listener_.note_refused_job(host_, kOtherRelease, greeting);
@@ -137,15 +181,12 @@ class Listener::Session final : public Connection {
     }
     endpoint(dialled_ = greeting.blobs.front().view());
     send(kGreetingId, {kGreetingType, listener_.self_, {Blob(protocol)}});
+    if (role_ == Role::peer) listener_.note_peer_host(host_);
     set_greeted();
   }
 
-  // Sources cannot take the last places, which are for peers and for saying this.
-  void require_place_for_source() const {
-    if (listener_.sessions_.size() > listener_.max_sessions_ / 10 * 9) throw Error("the peer has too many connections");
-  }
-
   void answer(std::uint64_t id, Frame reply) {
+    review_standing(reply);
     const std::size_t share = listener_.memory_.connections / std::max<std::size_t>(1, listener_.sessions_.size());
     const std::size_t limit = role_ == Role::source ? std::min(share, kMaxSourceReplyBytes) : kSessionBytes;
     if (queued_bytes() > 2 * limit) return drop();  // it reads not even the failures
@@ -163,6 +204,7 @@ class Listener::Session final : public Connection {
   void release(const Charge& charge) {
     if (charge.pool != nullptr) *charge.pool -= charge.bytes;
     charged_bytes_ -= charge.bytes;
+    if (charge.is_guests) listener_.guests_bytes_ -= charge.bytes;
   }
 
   void drop() {
@@ -193,6 +235,7 @@ class Listener::Session final : public Connection {
 
   void on_closed(const std::string& /*reason*/) override {
     release(std::exchange(arriving_, {}));
+    give_up_standing();
     listener_.sessions_.erase(self());
   }
 
@@ -204,6 +247,10 @@ class Listener::Session final : public Connection {
   Charge arriving_;
   std::size_t charged_bytes_ = 0;
   int stalled_sweeps_ = 0;
+  // A job's connection is neither until its first answer, or a flood would close each before it could show its claim.
+  bool has_claim_ = false;
+  std::optional<std::list<Session*>::iterator> as_guest_;
+  int sweeps_left_ = kSweepsForFirstRequest;  // until it is a guest
 };
 
 Listener::Listener(EventLoop& loop, Address self, const Endpoint& local, std::optional<Credentials> credentials,
@@ -214,7 +261,7 @@ Listener::Listener(EventLoop& loop, Address self, const Endpoint& local, std::op
       handler_(handler),
       acceptor_(loop.io()),
       memory_(memory),
-      max_sessions_(session_limit(memory.connections)),
+      max_sessions_(session_limit(memory)),
       revoke_after_(revoke_after) {
   const Tcp::endpoint bound = resolve(local).front();
   follow_credentials();
@@ -237,20 +284,33 @@ void Listener::follow_credentials() {
 void Listener::accept() {
   try {
     follow_credentials();
-    while (auto socket = accept_socket(acceptor_)) {
-      if (sessions_.size() >= max_sessions_) {
+    for (int left = kAcceptsInTurn; auto socket = accept_socket(acceptor_);) {
+      std::error_code gone;
+      const std::string host = socket->remote_endpoint(gone).address().to_string();
+      if (make_room(host)) {
+        const auto session = std::make_shared<Session>(*this, host);
+        sessions_.insert(session);
+        session->start(std::move(*socket));
+      } else {
         ++refusals_.connections;
-        continue;
       }
-      const auto session = std::make_shared<Session>(*this);
-      sessions_.insert(session);
-      session->start(std::move(*socket));
+      if (--left == 0) return loop_.post([this] { accept(); });
     }
   } catch (const std::runtime_error&) {  // out of descriptors, usually
     return loop_.after(kAcceptRetry, [this] { accept(); });
   }
   acceptor_.async_wait(Tcp::acceptor::wait_read, [this](std::error_code /*error*/) { accept(); });
 }
+
+bool Listener::make_room(const std::string& host) {
+  const std::size_t reserved = peer_hosts_.contains(host) ? 0 : max_sessions_ / kPeerHostsPart;
+  if (sessions_.size() + reserved < max_sessions_) return true;
+  if (guests_.empty()) return false;
+  guests_.front()->close("");
+  return true;
+}
+
+bool Listener::are_claims_used_up() const { return claims_ >= part_for_jobs(max_sessions_); }
 
 void Listener::note_bad_credential(const std::string& host, const std::string& reason) {
   ++refusals_.credentials;

@@ -17,11 +17,10 @@ using Address = std::string;
 enum class Role : std::uint8_t { source, peer };
 
 inline constexpr std::uint8_t kFailureType = 0;  // a reply whose head says, in words, why there is no real one
-// Requests up to this type may go to any peer, by any name that leads to it. The others count on whom they reach.
-inline constexpr std::uint8_t kLastTypeForAnyPeer = 2;
 inline constexpr std::uint8_t kLastSourceType = 31, kLastLedgerType = 63;
 
-constexpr bool is_for_any_peer(std::uint8_t type) { return type <= kLastTypeForAnyPeer; }
+// Hello, Locate and ClaimName may go to any peer, by any name that leads to it. The others count on whom they reach.
+constexpr bool is_for_any_peer(std::uint8_t type) { return type <= 2 || type == 4; }
 
 struct Frame {
   std::uint8_t type = kFailureType;
@@ -46,6 +45,8 @@ class Network {
   // Calls `respond` exactly once, later: with the reply, or with a failure as soon as the connection breaks or
   // `timeout` passes. After a failure the request may or may not have been handled. Nothing is retried.
   virtual void call(const Address& to, Frame request, Nanos timeout, Respond respond) = 0;
+  // Closes the connection to that address, if there is one, once its calls have ended. A later call keeps or renews it.
+  virtual void hang_up(const Address& /*to*/) {}
   // Requests may be answered in any order.
   virtual void serve(Handler handler) = 0;
 };

@@ -32,6 +32,7 @@ struct Runtime::Impl final : Network {
     });
   }
 
+  void hang_up(const Address& to) override { dialer.hang_up(to); }
   void serve(Handler given) override { handler = std::move(given); }
 
   EventLoop loop;
@@ -59,6 +60,7 @@ void Runtime::listen(const Address& address, const std::string& bind_host, const
     throw Error("cannot listen on " + local.host + ":" + std::to_string(local.port) + ": " + error.what());
   }
   impl_->self = address;
+  impl_->dialer.on_reached = std::bind_front(&Listener::note_peer_host, &*impl_->listener);
   impl_->loop.gather_timers();
 }
 

@@ -79,6 +79,7 @@ struct Hello {
   static constexpr std::uint8_t kType = 1;
   static constexpr Role kRole = Role::source;
   static constexpr Nanos kPatience = 800 * kMillisecond;  // a peer that can answer at all does so within this
+  static constexpr Nanos kLatestTurn = 120 * kSecond;
   std::string job;
   std::vector<Blob> blobs;   // one: a hello or a goodbye, in an envelope for its own `window`
   bool was_refused = false;  // it has been told that there is no room, and has given its earlier events up
@@ -96,7 +97,8 @@ struct Hello {
     bool unadmitted =
         false;  // with `retry`: thousands of jobs may be waiting for room, so ask again only after a while
     std::vector<Address> cell;  // with `retry`
-    MSGPACK_DEFINE(status, stream, window, reason, over_limit, unadmitted, cell)
+    Nanos turn_in = 0;  // with `unadmitted`, if a crowd waits: the job will not be admitted sooner, so ask only then
+    MSGPACK_DEFINE(status, stream, window, reason, over_limit, unadmitted, cell, turn_in)
   };
 };
 
@@ -137,7 +139,8 @@ struct Locate {
     std::map<SourceId, std::int32_t> suspects;
     std::vector<Address> cell;
     LedgerMark mark;
-    MSGPACK_DEFINE(time, uncertainty, spans, stream, open_from, suspects, cell, mark)
+    bool has_place = false;  // this cell has admitted the job
+    MSGPACK_DEFINE(time, uncertainty, spans, stream, open_from, suspects, cell, mark, has_place)
   };
 };
 

@@ -54,5 +54,38 @@ TEST_F(CpuMeters, CountAllThatShareAQuota) {
   EXPECT_DOUBLE_EQ(use.busy, 0.4);
 }
 
+TEST_F(CpuMeters, FindCoresThatAContainerNumbersFromZero) {
+  cpu_set_t usual, one;
+  sched_getaffinity(0, sizeof usual, &usual);
+  int last = CPU_SETSIZE - 1;
+  while (!CPU_ISSET(last, &usual)) --last;
+  CPU_ZERO(&one);
+  CPU_SET(last, &one);
+  sched_setaffinity(0, sizeof one, &one);
+  write("proc/stat", "cpu  0 0 0 0 0\ncpu0 0 0 0 0 0");
+  meter.read(0, 0);
+  write("proc/stat", "cpu  0 0 0 0 0\ncpu0 0 0 0 " + std::to_string(30 * sysconf(_SC_CLK_TCK)) + " 0");
+  const CpuUse use = meter.read(100 * kSecond, 0);
+  sched_setaffinity(0, sizeof usual, &usual);
+  EXPECT_EQ(use.cores, 1);
+  EXPECT_DOUBLE_EQ(use.busy, 0.7);
+}
+
+TEST_F(CpuMeters, CannotCountOnWhatHeavierGroupsTake) {
+  write("proc/self/cgroup", "0::/");
+  write("proc/self/mountinfo", "30 23 0:26 / /sys/fs/cgroup rw shared:4 - cgroup2 cgroup2 rw");
+  write("sys/fs/cgroup/cpu.weight", "10");
+  long seconds = 0, idle = 0, used = 0;
+  const auto withheld_after = [&](long idle_seconds, long group_seconds) {
+    write_idle_seconds(idle += idle_seconds);
+    write("sys/fs/cgroup/cpu.stat", "usage_usec " + std::to_string((used += group_seconds) * 1'000'000));
+    return meter.read((seconds += 100) * kSecond, 0).withheld;
+  };
+  withheld_after(0, 0);
+  EXPECT_NEAR(withheld_after(0, 5), 0.9, 0.001);
+  EXPECT_NEAR(withheld_after(50, 20), 0.3, 0.001);
+  EXPECT_NEAR(withheld_after(0, 100), 0, 0.001);
+}
+
 }  // namespace
 }  // namespace holdup

@@ -21,6 +21,7 @@ class Uplink : public wire::Network {
   Uplink(wire::Loop& loop, wire::Network& beyond) : loop_(loop), beyond_(beyond) {}
 
   void call(const wire::Address& to, wire::Frame request, Nanos timeout, Respond respond) override {
+    connected.insert(to);
     if (!bytes_per_ms || request.blobs.empty())
       return beyond_.call(to, std::move(request), timeout, std::move(respond));
     std::size_t bytes = 0;
@@ -28,6 +29,7 @@ class Uplink : public wire::Network {
     queues_[to].push_back({bytes, [=, this] { beyond_.call(to, request, timeout, respond); }});
     if (!std::exchange(sending_, true)) send();
   }
+  void hang_up(const wire::Address& to) override { connected.erase(to); }
   void serve(Handler /*handler*/) override {}
 
   std::size_t queued_bytes() const {
@@ -39,6 +41,7 @@ class Uplink : public wire::Network {
   }
 
   std::optional<std::size_t> bytes_per_ms;
+  std::set<wire::Address> connected;
 
  private:
   void send() {

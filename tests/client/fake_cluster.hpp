@@ -34,9 +34,11 @@ struct FakeCluster {
         if (time() < goodbye_due) return respond(wire::to_frame(type, wire::Hello::Reply{}));
       }
       if (!answers_hellos) return unanswered.push_back(respond);
-      if (is_full)
-        return respond(
-            wire::to_frame(type, wire::Hello::Reply{.reason = "full", .over_limit = true, .unadmitted = true}));
+      if (is_full) {
+        const wire::Hello::Reply refusal{
+            .reason = "full", .over_limit = !is_in_line, .unadmitted = true, .turn_in = turn_in};
+        return respond(wire::to_frame(type, refusal));
+      }
       if (hello_status == wire::HelloStatus::filed) stated.push_back(statement);
       const WindowId window = std::max({statement.window, window_of(open_from), first_window});
       respond(wire::to_frame(type, wire::Hello::Reply{hello_status, stream, window, "the job is past a limit"}));
@@ -47,7 +49,9 @@ struct FakeCluster {
     wire::Span span{std::max(request.from, first_window), std::min(window_at(time()) + 4, last_window)};
     for (const wire::Address& peer : peers) span.seats.push_back({peer, boot});
     if (place) place(span);
-    return {time(), 0, span.first <= span.last ? std::vector{span} : std::vector<wire::Span>{}};
+    return {.time = time(),
+            .spans = span.first <= span.last ? std::vector{span} : std::vector<wire::Span>{},
+            .has_place = has_place};
   }
 
   wire::Put::Reply put(const wire::Address& peer, const wire::Put& request) {
@@ -132,6 +136,9 @@ struct FakeCluster {
   WindowId first_window = 0, last_window = std::numeric_limits<WindowId>::max();  // that have a span
   wire::HelloStatus hello_status = wire::HelloStatus::filed;
   bool keeps_segments = true, answers_hellos = true, is_full = false;
+  bool is_in_line = false;                   // with `is_full`: it does not yet refuse the job
+  Nanos turn_in = 0;                         // of a job that it refuses
+  bool has_place = false;                    // as a Locate's reply says
   Nanos goodbye_takes = 0, goodbye_due = 0;  // it is deferred for so long from its first try
   std::string reason = "it is spoilt", notice;
   StreamId stream = 1;

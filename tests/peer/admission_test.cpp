@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "peer/hazards.hpp"
+#include "segment/envelope.hpp"
 #include "sim/source.hpp"
 
 namespace holdup::peer {
@@ -121,6 +122,81 @@ TEST_F(Admission, RacingHellosTakeNoMoreThanTheAssuredPlacesOfAMachineThatOthers
   EXPECT_EQ(peers.at("b").status()->jobs.size(), kAssured);
   run(10);
   EXPECT_GE(watched().size(), kAssured);
+}
+
+TEST_F(Admission, ACrowdIsGivenTurnsThatKeepItsCostFixed) {
+  constexpr std::size_t kCrowd = 1'500;
+  offer(kOffered);
+  run(15);
+  sim::Loop loop(stage.world);
+  sim::Network network(stage.fabric, loop, "crowd");
+  std::size_t requests = 0;
+  std::map<std::string, Nanos> turns;
+  const auto ask = [&](const std::string& job, const std::function<void(Nanos)>& then) {
+    const cluster::Admit request{{}, job, 1};
+    network.call("a", wire::to_frame(cluster::Admit::kType, request), kSecond, [then](wire::Frame reply) {
+      then(wire::from_frame<cluster::Admit::Reply>(std::move(reply)).turn_in);
+    });
+  };
+  const std::function<void(const std::string&)> keep_asking = [&](const std::string& job) {
+    ++requests;
+    ask(job, [&, job](Nanos turn_in) {
+      turns[job] = stage.world.now() + turn_in;
+      loop.after(turn_in > 0 ? turn_in : 3 * kSecond, [&, job] { keep_asking(job); });
+    });
+  };
+  for (std::size_t i = 0; i < kCrowd; ++i)
+    loop.after(kMillisecond * static_cast<Nanos>(i), [&, i] { keep_asking(fmt::format("crowd{}", i)); });
+  run(20);
+  requests = 0;
+  run(20);
+  EXPECT_LT(requests, 20 * 125);
+  EXPECT_GE(refused_at("c"), kCrowd - kMostFit);
+
+  const auto [last, turn] = *std::ranges::max_element(turns, {}, [](const auto& each) { return each.second; });
+  Nanos second_sources_turn = 0;
+  ask(last, [&](Nanos turn_in) { second_sources_turn = stage.world.now() + turn_in; });
+  run(1);
+  EXPECT_LT(std::abs(second_sources_turn - turn), 100 * kMillisecond);
+}
+
+// In a crowd a job is told at once that its turn is far off, so it may have given up even a short backlog.
+TEST_F(Admission, AJobThatHasGivenItsEventsUpBeginsAfterThem) {
+  run(3);
+  sim::Loop loop(stage.world);
+  sim::Network network(stage.fabric, loop, "other cell");
+  const WindowId asked_in = now();
+  cluster::Admit::Reply reply;
+  network.call("a", wire::to_frame(cluster::Admit::kType, cluster::Admit{{}, "job", 1, asked_in - 4, 0, true}), kSecond,
+               [&](wire::Frame frame) { reply = wire::from_frame<cluster::Admit::Reply>(std::move(frame)); });
+  run(1);
+  EXPECT_TRUE(reply.admitted);
+  EXPECT_GE(reply.earliest, asked_in - 1);
+}
+
+// A library of 0.6 takes any other answer for a passing hitch, and asks ten times a second.
+TEST_F(Admission, ARefusedJobIsToldToWaitWhileNothingCanBeDecided) {
+  peers.at("a").kill();  // the one that decides
+  sim::Loop loop(stage.world);
+  sim::Network network(stage.fabric, loop, "refused");
+  const auto is_told_to_wait = [&] {
+    const wire::Statement hello{.kind = wire::Statement::Kind::hello,
+                                .source = 1,
+                                .launch{"1", 1},
+                                .window = now(),
+                                .deadline = now() + 5,
+                                .lives{{0, wire::LifeState::running, stage.world.now(), stage.world.now()}}};
+    const wire::Hello request{"job", {segment::enclose(now(), pack(hello))}, true};
+    wire::Hello::Reply reply;
+    network.call("b", wire::to_frame(wire::Hello::kType, request), kSecond,
+                 [&](wire::Frame frame) { reply = wire::from_frame<wire::Hello::Reply>(std::move(frame)); });
+    run(1);
+    return reply.unadmitted && reply.over_limit;
+  };
+  EXPECT_TRUE(is_told_to_wait());
+  peers.at("c").kill();
+  run(10);
+  EXPECT_TRUE(is_told_to_wait());
 }
 
 TEST_F(Admission, AJobKeepsItsPlaceThroughItsRestartAndThePeers) {

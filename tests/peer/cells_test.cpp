@@ -176,6 +176,42 @@ TEST_F(SeveralCells, ARunningJobThatItsCellHasLostIsPlacedAgain) {
   EXPECT_TRUE(are_watched(jobs, 20));
 }
 
+TEST_F(SeveralCells, OneThatCanTakeNoEventsTakesNoJobs) {
+  add_cells(3);
+  for (sim::Machine& machine : cells.cell(3).machines) machine.disk.capacity_bytes = 0;
+  run(15);
+  EXPECT_TRUE(are_watched(start("job", 12, 1)));
+  EXPECT_FALSE(view_at(1).other(3)->is_lost());
+  EXPECT_FALSE(view_at(1).other(3)->serves);
+}
+
+TEST_F(SeveralCells, OneThatFailsToJoinDoesNotStopTheFirst) {
+  add_cells(1);
+  cells.add_cell();
+  for (const wire::Address& from : cells.peers_of(1)) {
+    for (const wire::Address& to : cells.peers_of(2)) stage.fabric.bar_calls(from, to);
+  }
+  ASSERT_TRUE(cells.within(10, [&] { return view_at(1).own != 0; }));
+  cells.kill(2);
+  EXPECT_TRUE(are_watched(start("job", 3, 1)));
+}
+
+TEST_F(SeveralCells, OneSlowPeerStopsNoOtherCellsNewJobs) {
+  add_cells(2);
+  // Every peer of the second cell turns to the same contact.
+  for (const int other : {1, 2}) {
+    for (const wire::Address& from : cells.peers_of(2)) stage.fabric.bar_calls(from, cells.peers_of(1)[other]);
+  }
+  run(4);
+  for (const int other : {1, 2}) {
+    for (const wire::Address& from : cells.peers_of(2)) stage.fabric.allow_calls(from, cells.peers_of(1)[other]);
+  }
+  stage.fabric.extra_delay[cells.peers_of(1)[0]] = 300 * kMillisecond;
+  const std::vector<std::string> jobs = start("job", 12, 2);
+  EXPECT_TRUE(are_watched(jobs, 20));
+  EXPECT_FALSE(those_in(2, jobs).empty());
+}
+
 TEST_F(SeveralCells, OneWithAnothersNumberIsKeptOut) {
   add_cells(2);
   cells.add_cell(2);

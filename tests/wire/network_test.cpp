@@ -8,6 +8,7 @@
 #include "wire/forwarder.hpp"
 #include "wire/frame.hpp"
 #include "wire/harness.hpp"
+#include "wire/source_protocol.hpp"
 
 namespace holdup::wire::test {
 namespace {
@@ -52,7 +53,8 @@ TEST(Network, UnderAnotherNameAPeerOnlyLeadsASourceToTheCluster) {
   Process server(echo);
   Process client;
   const Address alias = "localhost:" + std::to_string(endpoint(server.address).port);
-  EXPECT_EQ(client.call(alias, {kLastTypeForAnyPeer, "where", {}}).head, "where");
+  for (const std::uint8_t type : {Hello::kType, Locate::kType, ClaimName::kType})
+    EXPECT_EQ(client.call(alias, {type, "where", {}}).head, "where");
   for (const std::uint8_t type : {kSourceRequest, kPeerRequest}) {
     EXPECT_THAT(client.call(alias, {type, "", {}}).head, HasSubstr("the address of this peer is " + server.address));
   }

@@ -31,13 +31,30 @@ class Caller {
       const auto outcome = wire::outcome_of<typename Request::Reply>(std::move(frame));
       note_outcome(peer, sent, outcome.has_value(), outcome.failure);
       if constexpr (requires { outcome->cell; }) {
-        if (outcome && !outcome->cell.empty()) directory_.redirect(outcome->cell);
+        if (outcome && !outcome->cell.empty()) redirect(outcome->cell);
       }
       done(outcome);
       hooks_.after_reply();
     };
     network_.call(peer, wire::to_frame(Request::kType, std::move(request)), timeout, respond);
   }
+
+  // As Directory::redirect. It hangs up on the peers that it leaves, which may be the seeds of a whole fleet.
+  void redirect(const std::vector<wire::Address>& cell);
+  // A job that has no place yet needs one peer, so it hangs up on the others. That peer is then its only adviser, until
+  // it fails or `stop_waiting` is called.
+  void wait_at(const wire::Address& peer);
+  void stop_waiting() { waiting_at_.reset(); }
+
+  // How long to wait before the next try, where a source that has been let in would wait for `usual`. It grows for as
+  // long as any other gets no further, since a fleet of those could keep the peers in their address from recovering.
+  Nanos pause(Nanos usual) const;
+  // It has made a request that it needs in order to get in.
+  void knock();
+  // It knows the time, its name, its cell, or that there is no room.
+  void note_headway() { knocking_since_.reset(); }
+  // Its job has a place.
+  void note_entry();
 
   // The few peers that this source asks in turn for the time and the spans, and to file its hellos. Each source has its
   // own, and passes over those that lack the spans. None if all are down.
@@ -58,7 +75,9 @@ class Caller {
   Directory directory_;
   Hooks hooks_;
   std::uint64_t first_adviser_;
-  std::optional<Nanos> unanswered_since_;
+  std::optional<wire::Address> waiting_at_;
+  std::optional<Nanos> unanswered_since_, knocking_since_;
+  bool has_entered_ = false;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();  // callbacks hold it weakly
 };
 

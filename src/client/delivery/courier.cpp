@@ -64,7 +64,8 @@ Locator::Hooks Courier::locator_hooks() {
           on_sealed,
           [this] { return sources_.ids(); },
           on_suspects,
-          on_homeless};
+          on_homeless,
+          [this] { registrar_.stop_waiting(); }};
 }
 
 Dispatcher::Hooks Courier::dispatcher_hooks() {
@@ -182,8 +183,8 @@ void Courier::pump() {
   naming_.pump(sources_.newest());
   registrar_.pump(dispatcher_.open_from());
   const bool calm = knows_clock() && dispatcher_.calm() && registrar_.idle(dispatcher_.open_from());
-  const Nanos rest =
-      calm ? std::min({until_cut(locator_.present()), locator_.until_due(), dispatcher_.until_due()}) : 0;
+  Nanos rest = calm ? std::min({until_cut(locator_.present()), locator_.until_due(), dispatcher_.until_due()}) : 0;
+  if (locator_.is_refused()) rest = until_cut(locator_.present());
   next_tick_.ring_within(until_beat(loop_, rest));
 }
 
@@ -202,7 +203,9 @@ void Courier::on_name(const wire::ClaimName::Reply& reply) {
 
 void Courier::on_hello(const wire::Hello::Reply& reply, WindowId stated) {
   const bool has_no_room = reply.unadmitted && reply.over_limit;
-  locator_.note_wait(reply.unadmitted, reply.over_limit);
+  locator_.note_hello(reply);
+  // A job that is only in line may yet deliver all that it has.
+  if (reply.unadmitted && !reply.over_limit) progress_at_ = loop_.now() + reply.turn_in;
   // The cluster will never take a backlog of such a job.
   if (has_no_room) backlog_.refuse(0, first_slice(window_at(locator_.present())));
   if (reply.status == wire::HelloStatus::refused) {

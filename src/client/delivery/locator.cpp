@@ -19,12 +19,25 @@ std::optional<WindowId> Locator::first_window_without_span() const {
 }
 
 void Locator::begin() {
-  for (std::size_t turn = 0; turn < std::min(Caller::kAdvisers, directory_.peers().size()); ++turn) {
-    if (const auto peer = caller_.adviser(turn)) locate(*peer);
-  }
+  const std::optional<wire::Address> peer = caller_.adviser(turn_++);
+  if (!peer) return;
+  caller_.wait_at(*peer);
+  locate(*peer);
+  located_at_ = caller_.loop().now();
 }
 
-Nanos Locator::interval() const { return is_refused_ ? kRefusedLocateEvery : kLocateEvery; }
+void Locator::note_hello(const wire::Hello::Reply& reply) {
+  if (reply.unadmitted && (reply.over_limit || reply.turn_in > 0)) {
+    refused_interval_ = std::clamp(reply.turn_in, kRefusedLocateEvery, wire::Hello::kLatestTurn);
+    // Another cell may be admitting another of the job's sources just now, so it asks early in a long wait.
+    if (reply.turn_in > kRefusedLocateEvery)
+      located_at_ = caller_.loop().now() + kRefusedLocateEvery / 2 - *refused_interval_;
+  }
+  if (reply.status == wire::HelloStatus::filed || !reply.cell.empty()) refused_interval_.reset();
+  waits_ = reply.unadmitted || refused_interval_;
+}
+
+Nanos Locator::interval() const { return refused_interval_.value_or(caller_.pause(kLocateEvery)); }
 
 void Locator::locate(const wire::Address& peer) {
   const WindowId current = window_at(present());
@@ -32,18 +45,24 @@ void Locator::locate(const wire::Address& peer) {
   const Nanos sent = hooks_.own_clock();
   const bool had_met = directory_.peer(peer).met;
   directory_.peer(peer).asked_at = caller_.loop().now();
+  if (!clock_.known()) caller_.knock();
   const std::uint64_t moves = directory_.moves();
   wire::Locate time_and_spans{from, job_, hooks_.sources(), whereabouts_, mark_};
   if (directory_.last_window() < current) time_and_spans.peers = directory_.seated();
   caller_.ask(peer, time_and_spans, kLocateTimeout, [=, this](const std::optional<wire::Locate::Reply>& reply) {
-    if (!reply || moves != directory_.moves()) return;
+    if (!reply) return;
+    if (reply->has_place) caller_.note_entry();
+    if ((reply->has_place || !reply->cell.empty()) && std::exchange(refused_interval_, std::nullopt))
+      hooks_.on_placed();
+    if (moves != directory_.moves()) return;
     const bool stale =
         reply->time == 0 || reply->spans.empty() || reply->spans.back().last < std::min(from, window_at(reply->time));
     directory_.peer(peer).stale_until = caller_.loop().now() + (stale ? kStaleFor : 0);
-    if (reply->time == 0) return;
+    if (reply->time == 0) return caller_.stop_waiting();
     // The first round trips include the handshake, all on the way out, which would put the clock ahead.
     if (!std::exchange(directory_.peer(peer).met, true)) return locate(peer);
     if (!had_met) return;
+    if (!clock_.known()) caller_.note_headway();
     if (clock_.observe(peer, sent, hooks_.own_clock(), reply->time, reply->uncertainty) && hooks_.on_clock_jump) {
       hooks_.on_clock_jump();
     }
@@ -65,25 +84,29 @@ void Locator::ask_the_way() {
   const wire::Address seed = directory_.seeds()[caller_.loop().random() % directory_.seeds().size()];
   if (directory_.peers().contains(seed)) return;
   const auto on_reply = [this, seed](const std::optional<wire::Locate::Reply>& reply) {
-    if (reply && reply->stream != 0) directory_.redirect({seed});
+    if (reply && reply->stream != 0) caller_.redirect({seed});
   };
   caller_.ask(seed, wire::Locate{.from = window_at(present()), .job = job_}, kLocateTimeout, on_reply);
 }
 
 void Locator::tick() {
   const Nanos now = caller_.loop().now();
-  if (directory_.moves() > 0 && !caller_.answering() && now - asked_the_way_at_ >= kAskTheWayEvery) ask_the_way();
+  // A crowd of refused jobs is in no hurry, and must not hurry peers that have become slow.
+  const auto pause = [this](Nanos usual) { return is_refused() ? kRefusedLocateEvery : caller_.pause(usual); };
+  if (directory_.moves() > 0 && !caller_.answering() && now - asked_the_way_at_ >= pause(kAskTheWayEvery))
+    ask_the_way();
   // Only the peers that were asked may be hung or waiting, and the cluster is silent only if all are.
   const Nanos unanswered_since = caller_.unanswered_since().value_or(now);
+  if (now - unanswered_since >= pause(kAskAllAfter)) caller_.stop_waiting();
   // Peers that are slow to answer a crowd's first calls would only get slower if each caller tried them all.
-  const Nanos ask_all_after = clock_.known() ? kAskAllAfter : kFirstAskAllAfter;
+  const Nanos ask_all_after = pause(clock_.known() ? kAskAllAfter : kFirstAskAllAfter);
   for (const auto& [address, health] : directory_.peers()) {
-    const bool probe_is_due = health.down && now - health.asked_at >= kProbeEvery;
+    const bool probe_is_due = health.down && now - health.asked_at >= pause(kProbeEvery);
     const bool is_unasked = now - unanswered_since >= ask_all_after && health.asked_at <= unanswered_since;
     if (probe_is_due || is_unasked) locate(address);
   }
   const bool urgent = !clock_.known() || (!waits_ && first_window_without_span());
-  if (now - located_at_ < (urgent ? kUrgentLocateEvery : interval())) return;
+  if (now - located_at_ < (urgent ? caller_.pause(kUrgentLocateEvery) : interval())) return;
   if (const auto peer = caller_.adviser(turn_++)) locate(*peer);
   located_at_ = now;
   // The last window's watermark may be yet to come.

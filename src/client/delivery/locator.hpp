@@ -18,6 +18,7 @@ class Locator {
     std::function<std::vector<wire::SourceId>()> sources;
     std::function<void(const std::map<wire::SourceId, std::int32_t>& pids)> on_suspects;  // once the time is known
     std::function<void()> on_homeless;  // a peer knows of no cell that has the job
+    std::function<void()> on_placed;    // the job was refused, and another of its sources has since got it a place
   };
 
   Locator(Caller& caller, const Backlog& backlog, const std::string& job, wire::Whereabouts whereabouts, Hooks hooks)
@@ -28,10 +29,11 @@ class Locator {
         whereabouts_(whereabouts),
         hooks_(std::move(hooks)) {}
 
-  // Asks a few of the seeds. Each costs a handshake, and thousands of sources may begin together.
+  // Asks one of the seeds. Each costs a handshake, and thousands of sources may begin together only to be refused.
   void begin();
-  // A job that waits for a place needs no spans, and one that has waited for long asks less often.
-  void note_wait(bool waits, bool is_long) { std::tie(waits_, is_refused_) = std::pair(waits, waits && is_long); }
+  // A job that waits for a place needs no spans, and one that has been refused asks as seldom as it says hello.
+  void note_hello(const wire::Hello::Reply& reply);
+  bool is_refused() const { return refused_interval_.has_value(); }
   // Makes the requests that are due.
   void tick();
   Nanos until_due() const;
@@ -58,7 +60,8 @@ class Locator {
   wire::LedgerMark mark_;
   Nanos located_at_ = 0, asked_the_way_at_ = 0;
   std::uint64_t turn_ = 0;
-  bool waits_ = false, is_refused_ = false;
+  bool waits_ = false;
+  std::optional<Nanos> refused_interval_;  // from a refusal until some cell has the job
 };
 
 }  // namespace holdup::client

@@ -21,12 +21,14 @@ void Naming::pump(wire::SourceId source) {
   if (!peer) return;
   claim_.source = source;
   claim_.waited = now - first_answered_at_.value_or(now);
-  next_try_ = now + kClaimElsewhereAfter;
+  caller_.knock();
+  next_try_ = now + caller_.pause(kClaimElsewhereAfter);
   caller_.ask(*peer, claim_, kClaimTimeout, [this](const std::optional<wire::ClaimName::Reply>& reply) {
     if (!reply || !job_.empty()) return;
     if (!first_answered_at_) first_answered_at_ = caller_.loop().now();
-    next_try_ = caller_.loop().now() + kClaimAgainAfter;
+    next_try_ = caller_.loop().now() + caller_.pause(kClaimAgainAfter);
     job_ = reply->job;
+    job_.empty() ? caller_.stop_waiting() : caller_.note_headway();
     on_reply_(*reply);
   });
 }

@@ -19,9 +19,12 @@ class Registrar {
   bool idle(WindowId open_from) const;
   // The clock has jumped, so the replies that are on their way speak of the wrong windows.
   void disregard_replies() { ++era_; }
+  // The job has a place, so its sources need not wait for their turn.
+  void stop_waiting() { next_try_.clear(); }
 
  private:
   void file(Source& source, const wire::Address& peer, WindowId open_from);
+  Nanos pause_after(const std::optional<wire::Hello::Reply>& reply);
 
   Caller& caller_;
   const Locator& locator_;
@@ -31,8 +34,9 @@ class Registrar {
   Nanos created_at_;
   std::optional<Nanos> began_;  // the handle's, in cluster time
   std::map<wire::SourceId, Nanos> next_try_;
-  std::uint64_t turn_ = 0, era_ = 0;
+  std::uint64_t turn_ = 0, era_ = 0, filings_ = 0;
   bool was_refused_ = false;
+  Nanos back_off_ = 0;  // of a refused job whose hellos fail
 };
 
 }  // namespace holdup::client

@@ -52,7 +52,7 @@ void Fabric::carry(const wire::Address& from, const wire::Address& to, World::Ca
 void Fabric::deliver(const std::shared_ptr<Call>& call) {
   const auto found = listeners_.find(call->to);
   if (found == listeners_.end()) return answer(call, wire::failure("connection refused"));
-  if (call->misdirected && call->request.type > wire::kLastTypeForAnyPeer)
+  if (call->misdirected && !wire::is_for_any_peer(call->request.type))
     return answer(call, wire::failure("that leads to another peer"));
   if (call->from != call->to && world_.random.one_in(break_odds)) {
     answer(call, wire::failure("connection reset"));
