@@ -66,3 +66,14 @@ It had passed all of these. Its processes were seldom cut off for over a minute,
 | the leaving of any silent process of a job with no `run`, once another began alone | not one that the job had gone on without |
 | a relaunch once any coordinator had spoken (`may_coordinate`) | one by a coordinator that registered after a process began alone, in the windows of its watermarks |
 | a missing `terminated` if the process ever exited, which all have by a run's end (`may_have_exited`) | only if it had exited by the seal |
+
+### What the mutants showed
+
+| mutant | result |
+|---|---|
+| A coordinator that comes back supersedes the members that have not | Seeds 11 and 20 of the first 30 of `--successors` fail. With the old `may_coordinate`, all 30 pass. |
+| A worker's failure outranks its process's later stop | Some hundreds of `--elastic` seeds were started, and none had failed when the time ran out. So **the narrower `may_have_exited` has no mutant yet.** |
+| A restart forgets a member that was left behind (1404) | The first 30 seeds of `--successors` pass. It needs an elastic job with no `run` and no coordinator, which few seeds draw, so scripted tests hold it. |
+| Lost events count as sends (1820) | The first 30 seeds pass, probably because the check against the delays then forgets that credit. The whole of the old count was not put back, so **the simulation has not been seen to show 1820.** Nor was it run for 1822. |
+
+Fresh seeds from 7200000 on, on builds with all the fixes above: 600 `--elastic`, 450 `--reused`, 150 `--lives`, 180 `--successors` and 60 `--fleet --elastic`. None failed. The goal of 20,000 was not run.

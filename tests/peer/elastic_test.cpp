@@ -112,12 +112,15 @@ TEST_F(Elastic, ADismissalDoesNotReachBackToTheSecondsInWhichItsProcessRan) {
 }
 
 TEST_F(Elastic, NorDoesItTakeAProcessThatIsOnlyLateOutOfAnEarlyAnswer) {
+  driver.open(1);  // or the worker that it sends to would be absent
   launch(run, {10, 11}, 5);
   at(10.5);
   dismiss({11});
   std::vector<std::string> answers;
   sim::Machine::Boot& peer = *peers.at("a").boot();
-  const auto ask_early = [&]() -> wire::Task<> { answers.push_back(co_await peer.node.early_answer("job", 0)); };
+  const auto ask_early = [&]() -> wire::Task<> {
+    answers.push_back(co_await peer.node.early_answer("job", first + 9));
+  };
   for (int half_seconds = 22; half_seconds < 32; ++half_seconds) {
     at(half_seconds / 2.0);
     peer.orders.spawn(ask_early());
