@@ -53,7 +53,7 @@ Each script ran once, with real engines where it names one.
 
 ## What it costs
 
-A Flink job that waits over a minute for its first slots pages. A JobManager's exit waits up to 2 s, and each end of a Flink job costs one connection and at most one more report.
+A Flink job that waits over a minute and a half for its first slots pages. A JobManager's exit waits up to 2 s, and each end of a Flink job costs one connection and at most one more report.
 
 ## What is left
 

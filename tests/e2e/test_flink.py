@@ -58,7 +58,7 @@ def check_odd_shapes(cluster: Cluster, flink: Flink, trace: Path) -> None:
 
 
 def all_ended(report: Json) -> bool:
-    return all(worker.get("ended") for worker in report["workers"])
+    return bool(report["workers"]) and all(worker.get("ended") for worker in report["workers"])
 
 
 def test_channels_match_a_straggler_is_named_and_a_restart_is_a_new_generation(

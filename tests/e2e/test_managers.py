@@ -3,6 +3,7 @@
 import contextlib
 import subprocess
 import sys
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -96,6 +97,18 @@ def test_a_flink_job_whose_deploy_fails_pages_until_one_succeeds(pager: Pager, t
         assert state_of(pager.cluster, JOB)["labels"] == {"owner": "payments"}
         flink.submit(JOB, "Shipments", flink.faults)
         pager.await_quiet()
+
+
+def test_a_flink_job_that_lacks_its_first_slots_is_down_only_after_half_a_minute(pager: Pager, tmp_path: Path) -> None:
+    subprocess.run([ROOT / "adapters/flink/build"], check=True)
+    with Flink(
+        tmp_path, pager.cluster.address, {"taskmanager.numberOfTaskSlots": 1, "parallelism.default": 3}
+    ) as flink:
+        submitted = time.time()
+        flink.run_client("Shipments", flink.faults, options=[f"-Dpipeline.name={JOB}"])
+        down = pager.cluster.wait_for_report(JOB, lambda report: report.get("fate") == "down", PATIENCE_S)
+        assert down["window"] >= submitted + 29
+        pager.await_page("")
 
 
 def test_a_flink_job_that_keeps_failing_pages_until_it_runs_again(pager: Pager, tmp_path: Path) -> None:

@@ -13,7 +13,7 @@ public final class Manager {
   private enum Status { RUNNING, DOWN, STOPPED }
 
   private static final long ASK_EVERY_MS = 500;
-  // An ordinary start or rescale is over by then.
+  // An ordinary restart or rescale is over by then.
   private static final long DOWN_AFTER_MS = 3_000;
   private static final long REPEAT_EVERY_MS = 5_000;
   private static final long LAST_WORD_FOR_MS = 300_000;
@@ -30,6 +30,7 @@ public final class Manager {
   private Status last;
   private String lastReason;
   private boolean mayHaveToldDown;
+  private long startsWithinMs = DOWN_AFTER_MS;
 
   /**
    * `options` name the job's latest run. `trouble` gives a sentence that says what is not running and should be, or
@@ -40,6 +41,12 @@ public final class Manager {
     this.options = options;
     this.trouble = trouble;
     this.atExit = atExit;
+  }
+
+  /** Like `start`, for a job that has yet to run, and is not down until it has had so long to begin. */
+  public void start(long withinMs) {
+    startsWithinMs = withinMs;
+    start();
   }
 
   public void start() {
@@ -99,7 +106,7 @@ public final class Manager {
   }
 
   private void follow() throws InterruptedException {
-    long dueMs = clockMs() + DOWN_AFTER_MS;
+    long dueMs = clockMs() + startsWithinMs;
     while (!over.await(ASK_EVERY_MS, TimeUnit.MILLISECONDS)) {
       final String reason = trouble.get();
       if (reason == null) {

@@ -20,6 +20,8 @@ import org.apache.flink.runtime.jobmaster.JobManagerRunnerResult;
  * until it finishes, is cancelled, or its cluster is stopped in order.
  */
 public final class Submission {
+  // Its TaskManagers may first have to be launched.
+  private static final long STARTS_WITHIN_MS = 30_000;
   private static final Map<JobID, Submission> BY_JOB = new ConcurrentHashMap<>();
   private static volatile boolean clusterStops;
 
@@ -45,7 +47,7 @@ public final class Submission {
     final JobID id = runner.getJobID();
     final var submission =
         new Submission((String) ask(plan, "getName"), id, (Configuration) ask(plan, "getJobConfiguration"));
-    submission.manager.start();
+    submission.manager.start(STARTS_WITHIN_MS);
     BY_JOB.put(id, submission);
     runner.getResultFuture().whenComplete((result, failure) -> {
       BY_JOB.remove(id, submission);
