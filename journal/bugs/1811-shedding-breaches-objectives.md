@@ -6,7 +6,7 @@
 
 **Cause.** The objectives had one word, `missing`, for events that the job had lost and for those that holdup had passed over. An objective that is lost so is breached, and the clock of progress ran on through both.
 
-**Fix.** holdup's own gaps have the note `unobserved`: shed slices, windows that are not analysed, and windows with no report. That is no breach, and a breach's clock stands still. After a gap the time since progress has two bounds. The objective is met if the greater is within it, and breached if the lesser is not. No rate spans a gap. What the kept slices do show, such as a late result or a run that does not return, still breaches.
+**Fix.** holdup's own gaps have the note `unobserved`: shed slices, the events that are late beside them, windows that are not analysed, and windows with no report. That is no breach, and a breach's clock stands still. After a gap the time since progress has two bounds. The objective is met if the greater is within it, and breached if the lesser is not. No rate spans a gap. What the kept slices do show, such as a late result or a run that does not return, still breaches.
 
 **Tests.** `OwnGaps.*`.
 

@@ -313,6 +313,7 @@ TEST(UnfinishedWork, TasksThatNeverGetAWorkerAreNoAllClearAndInTheEndAStall) {
     EXPECT_EQ(all[250]["health"]["state"], "unknown");
     for (const Json& report : std::span(all).subspan(310)) {
       EXPECT_EQ(report["health"]["state"], "stopped") << report["health"] << report["verdict"];
+      EXPECT_FALSE(report["health"].contains("may_be_routine"));
       EXPECT_EQ(report["verdict"].value("dependency", ""), "a free worker") << report["verdict"];
     }
   }
@@ -344,6 +345,19 @@ TEST(OwnGaps, WorkInTheKeptPartIsNotScaledUpToMeetAnObjectiveAndTheBreachGoesOn)
   EXPECT_THAT(course(all).substr(2), testing::MatchesRegex(R"(x{8}\?{25,32}x+)"));
   EXPECT_EQ(all[34]["objectives"][0]["breached_s"], all[9]["objectives"][0]["breached_s"]);
   EXPECT_GT(all[49]["objectives"][0]["breached_s"], all[9]["objectives"][0]["breached_s"]);
+}
+
+TEST(OwnGaps, EventsThatAnOverloadMakesLateBreachNothing) {
+  Script script = Partitions{.count = 1}.script(20);
+  for (const WorkerId id : {0, 1, 2}) script[id].silent_from = ms(10'000);
+  std::vector<SealedWindow> windows = held_to("latency=2s,backlog=50,throughput=50,progress=2s", script, 20);
+  for (SealedWindow& window : std::span(windows).subspan(10)) {
+    window.spec.shed = 7;
+    window.spec.silent = {0, 1, 2};
+  }
+  const std::vector<Json> all = reports(windows);
+  for (std::size_t objective = 0; objective < 4; ++objective)
+    EXPECT_EQ(course(all, objective).substr(10), "??????????");
 }
 
 TEST(OwnGaps, WindowsThatAreNotAnalysedBreachNothing) {

@@ -1,6 +1,7 @@
 #include "analysis/judge/recess.hpp"
 
 #include "analysis/judge/lull.hpp"
+#include "analysis/judge/progress.hpp"
 
 namespace holdup::analysis {
 namespace {
@@ -132,8 +133,9 @@ bool follow_recess(const Case& now, Recess& recess, Verdict& verdict) {
     // A stream's input does not wait for it.
     const bool is_stream =
         std::ranges::any_of(now.members, [](const Member& m) { return m.source && !m.receives && !m.entries.known; });
-    verdict.may_be_routine = recess.halts && !is_stream && recess.so_far <= longest_first(recess) &&
-                             may_be_a_chore(now, verdict) && is_first_stop_in(*finding, recess, verdict);
+    verdict.may_be_routine = recess.halts && !is_stream && !find_unserved(now) &&
+                             recess.so_far <= longest_first(recess) && may_be_a_chore(now, verdict) &&
+                             is_first_stop_in(*finding, recess, verdict);
     return false;
   }
   const bool elsewhere = !op.empty() && !recess.op.empty() && op != recess.op && !(recess.is_burst && is_burst);

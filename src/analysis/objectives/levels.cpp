@@ -28,11 +28,12 @@ struct Scene {
   bool is_idle = false;  // it says that no input is waiting, or its sources wait for some, and nothing is at work
 
   // Why a figure may be only a part of the true one.
-  Note lack() const { return is_partial ? Note::missing : is_shed ? Note::unobserved : Note::none; }
+  Note lack() const { return is_shed ? Note::unobserved : is_partial ? Note::missing : Note::none; }
 };
 
 // holdup has seen nothing of the job that it can go by, through no fault of the job's.
 bool is_own_gap(const Case& now) {
+  if (now.seen.spec.shed > 0 && now.mostly_missing()) return true;  // an overload also makes events late
   return now.seen.spec.unanalysed != Unanalysed::no || now.seen.spec.fate == Fate::excused ||
          now.lacks_through_cluster();
 }
@@ -107,7 +108,7 @@ void forget_rate(LevelsPast& past) {
 Reading read_throughput(const Scene& scene, std::int64_t records, LevelsPast& past) {
   if (!scene.is_fair) {
     forget_rate(past);
-    return {.note = scene.now.mostly_missing() ? Note::missing : Note::unobserved};
+    return {.note = Note::unobserved};
   }
   // What is read while a whole stage is stuck only fills the buffers before it.
   if (scene.unfinished.stuck_for > 0 && !scene.unfinished.delivers && !scene.has_outputs) records = 0;
@@ -123,7 +124,7 @@ Reading read_throughput(const Scene& scene, std::int64_t records, LevelsPast& pa
                      cycle = has_gaps ? whole_cycle : 0;
   const std::int64_t last = past.deliveries.empty() ? 0 : past.deliveries.back().windows;
   const std::int64_t horizon = std::max(kLeastRateWindows, kRateSteps * std::max(cycle, last));
-  past.doubted_for = scene.is_partial ? horizon : std::max<std::int64_t>(past.doubted_for - 1, 0);
+  past.doubted_for = scene.lack() == Note::missing ? horizon : std::max<std::int64_t>(past.doubted_for - 1, 0);
   past.since_gap = scene.is_shed ? 0 : std::min(past.since_gap + 1, kMaxAmount);
   const Note note =
       past.doubted_for > 0 ? Note::missing
@@ -187,7 +188,6 @@ Reading read_latency(const Scene& scene, LevelsPast& past) {
   const Case& now = scene.now;
   const std::optional<Nanos> finished = latency_of_results(scene, past);
   if (scene.is_partial && !scene.is_shed && now.is_blind() && scene.results.timed == 0) return {.note = Note::missing};
-  if (now.mostly_missing() && scene.results.timed == 0) return {.note = Note::missing};
   // Its workers may have passed for a stream's until their first collective.
   if (now.totals.in_lock_step && !past.tells_latency) return {.note = past.latency < 0 ? Note::untold : Note::unseen};
   if (!finished && scene.is_idle) return {0, Note::idle};
@@ -246,7 +246,7 @@ Reading read_progress(const Scene& scene, std::int64_t records, LevelsPast& past
     ++past.since_progress;
   }
   past.since_output = scene.has_outputs || rests || (scene.is_shed && past.unobserved > 0) ? 0 : past.since_output + 1;
-  if (!moves && (scene.is_shed ? scene.now.mostly_missing() : scene.now.is_blind())) return {.note = Note::missing};
+  if (!moves && !scene.is_shed && scene.now.is_blind()) return {.note = Note::missing};
   // No input gets through a stage that is stuck, whatever the job's other branches put out.
   const Level stuck = level_of(scene.unfinished.stuck_for) / kOne * kOne,
               least = std::max(past.since_progress * kOne, stuck);
