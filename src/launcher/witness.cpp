@@ -106,7 +106,7 @@ Witness::Witness(pid_t command, std::span<char> own_words) {
 }
 
 Witness::~Witness() {
-  take_sightings(false);
+  take_sightings(true);  // it may still have a Ctrl-C to share
   if (!helper_.line) return;
   kill(helper_.process, SIGKILL);
   waitpid(helper_.process, nullptr, 0);
