@@ -64,3 +64,9 @@ Telling of torchrun's stops at once was not enough: the judge still counted thre
 
 - When one rank is stopped, the next may fail on its closed connection. So the first rank to go decides for its launch.
 - A Python parent that crashes stops its children with SIGTERM and exits with 1, exactly as torchrun does when it is stopped. They differ in that torchrun handles SIGTERM, which `/proc` shows. A parent that handles SIGTERM and also crashes in that way still reads as a stop.
+
+## What was run
+
+Ten forms of the testers' scripts fail on 0.6.0 and pass now, and so do their controls. With the cluster down, mpirun's status changed in 9 of 9 launches before and in none now. systemd's stop killed 6 of 6 Dask schedulers before and none now. The slow Ctrl-C of torchrun showed on 0.6.0 in one run of two: in the other, torchrun ended after a second.
+
+Nineteen endings from `test_run.py` have the same results with a 0.6.0 library. `stopping_torchrun_pages` passed once with `PIDFD_GET_INFO` refused by a seccomp filter. No older kernel, Slurm, systemd, YARN or Kubernetes was run.

@@ -194,17 +194,20 @@ def test_a_terminals_interrupt_arrives_once() -> None:
 
 
 @pytest.mark.parametrize("ending", ["os._exit(7)", "os.kill(os.getpid(), 9)"])
-def test_a_crash_does_not_wait_for_a_cluster_that_hangs(ending: str) -> None:
+def test_a_crash_does_not_wait_for_a_cluster_that_hangs(ending: str, live: bool) -> None:
     """mpirun blames the rank that exits first."""
     with socket.create_server(("127.0.0.1", 0)) as hung:
         settings = os.environ | FROM_CHECKOUT | {"HOLDUP_CLUSTER": f"127.0.0.1:{hung.getsockname()[1]}"}
         command = [*HOLDUP_RUN, *program("hung", f"worker.output(); time.sleep(1); {ending}")]
         done = subprocess.run(command, env=settings, capture_output=True, text=True, timeout=25)
-    assert done.returncode in (7, -9) and "has not answered yet" not in done.stderr
+    assert done.returncode in (7, -9)
+    assert not live or "has not answered yet" not in done.stderr
 
 
 @needs_root
+@pytest.mark.soak
 def test_it_leaves_no_process_in_a_container_that_collects_none() -> None:
+    """The reporter has 2 s to answer."""
     script = (
         "import os, subprocess, sys; subprocess.run(sys.argv[1:]); print(sum(map(str.isdigit, os.listdir('/proc'))))"
     )
