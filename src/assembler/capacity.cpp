@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 #include <ranges>
 
@@ -44,7 +45,8 @@ constexpr Nanos kReadingsLast = 10 * kSecond, kFitLasts = 300 * kSecond;
 
 double part_held(const cluster::JobRecord& record) {
   if (record.last == cluster::JobRecord::kOpen) return 1;
-  const double part = std::clamp(static_cast<double>(record.last + 1 - record.first) / kShortRunWindows, 0.0, 1.0);
+  // Its `last` comes seconds after its last events.
+  const double part = std::clamp(static_cast<double>(record.sealed + 1 - record.first) / kShortRunWindows, 0.0, 1.0);
   return part * part;
 }
 
@@ -86,6 +88,7 @@ bool has_place(const cluster::Job* job, WindowId now) {
 
 Demand Demand::of(const cluster::LedgerState& ledger, WindowId now) {
   Demand demand;
+  double places = 0;
   for (const auto& [name, job] : ledger.jobs) {
     if (!has_place(&job, now)) continue;
     const bool runs = job.record->last == cluster::JobRecord::kOpen;
@@ -102,11 +105,12 @@ Demand Demand::of(const cluster::LedgerState& ledger, WindowId now) {
     demand.measured_jobs += is_measured ? 1 : 0;
     if (is_measured) demand.measured_events += static_cast<double>(latest->events);
     if (!is_measured && !is_late && runs && now >= job.record->opened + kSendingAfterWindows) demand.sending += units;
-    ++demand.jobs;
+    places += part;
     demand.running += runs ? 1 : 0;
     demand.sources += runs ? job.table->current().sources.size() : 0;
     demand.late += is_late ? 1 : 0;
   }
+  demand.jobs = static_cast<std::size_t>(std::lround(places));
   return demand;
 }
 

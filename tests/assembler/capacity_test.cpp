@@ -97,13 +97,14 @@ TEST(Capacity, HasNoRoomWhileManyReportsAreLateForAnyReason) {
   EXPECT_EQ(jobs_in(supply, demand), 0);
 }
 
-TEST(Demand, AStoppedJobKeepsItsPlaceAndCountsLittleIfItWasShort) {
+TEST(Demand, AStoppedJobCountsLittleIfItWasShort) {
   constexpr WindowId kLast = 1000;
   const auto demand_after = [](WindowId windows) {
     cluster::Stored<cluster::JobRecord> record;
     record.first = kLast + 1 - windows;
-    record.last = kLast;
-    record.next = kLast + 1;
+    record.sealed = kLast;
+    record.last = kLast + 7;
+    record.next = record.last + 1;
     cluster::Stored<cluster::SourceTable> table;
     table.runs.emplace_back();
     cluster::LedgerState ledger;
@@ -112,7 +113,8 @@ TEST(Demand, AStoppedJobKeepsItsPlaceAndCountsLittleIfItWasShort) {
     job.table = std::make_shared<decltype(table)>(table);
     return Demand::of(ledger, kLast + 50);
   };
-  EXPECT_EQ(demand_after(3).jobs, 1);
+  EXPECT_EQ(demand_after(3).jobs, 0);
+  EXPECT_EQ(demand_after(30).jobs, 1);
   EXPECT_LT(demand_after(3).committed, kJobUnits / 20);
   EXPECT_EQ(demand_after(30).committed, kJobUnits);
 }
