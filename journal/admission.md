@@ -51,7 +51,7 @@ A test draws 20,000 clusters and makes each worse in four ways. It found that la
 
 **Weights.** A container cannot see its siblings' weights, and a light thread's waits for a core say little of what it could get. So the default weight is taken for one core, and counts only against the time that other groups really take. That is too little for Kubernetes' older conversion to cgroup 2, by 2.5 times, which errs on the safe side.
 
-**Short jobs.** A stopped job counted at its full cost for a minute, so idle peers took 64 of 698 jobs of 2 s. It still keeps its place, but one that ran for under 20 s counts by the square of that part. If many such jobs all return and then stay, the cluster is overfull. Counting every stopped job by its duty would have given away the places of jobs that restart.
+**Short jobs.** A stopped job counted at its full cost for a minute, so idle peers took 64 of 698 jobs of 2 s. It still keeps its place, but one that ran for under 10 s counts by the cube of that part, also among the 32. My first try, the square of 20 s, gave away the places of jobs that had run for 13 s, which `AJobKeepsItsPlace*` showed. It also went by the job's `last`, which comes seven seconds after its events. If many such jobs all return and then stay, the cluster is overfull. Counting every stopped job by its duty would have given away the places of jobs that restart.
 
 ## Figures
 

@@ -13,7 +13,7 @@ namespace {
 // A job keeps its place for as long as it had run, within these bounds.
 constexpr WindowId kLeastPlaceWindows = 60, kMostPlaceWindows = 300;
 // One that stopped sooner than this seldom returns, and then for as short a time, so its place counts only in part.
-constexpr double kShortRunWindows = 20;
+constexpr double kShortRunWindows = 10;
 // The peers' figures are a few seconds old, so a job's cost is in them once it has had so many reports.
 constexpr WindowId kMeasuredAfterWindows = 3, kSendingAfterWindows = 2;
 // No window waits this long for its sources, and a sealed one is normally analysed before the next is sealed.
@@ -47,7 +47,7 @@ double part_held(const cluster::JobRecord& record) {
   if (record.last == cluster::JobRecord::kOpen) return 1;
   // Its `last` comes seconds after its last events.
   const double part = std::clamp(static_cast<double>(record.sealed + 1 - record.first) / kShortRunWindows, 0.0, 1.0);
-  return part * part;
+  return part * part * part;
 }
 
 double sum(const Supply& supply, double CpuUse::*figure) {
