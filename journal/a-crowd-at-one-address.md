@@ -43,6 +43,17 @@
 
 **The crowd drifted to the peer that decides.** A job left a peer that said "the peer that admits jobs is slow to answer", and stayed with one that refused it. So the slowest peer ended with 1,518 connections, against 461 and 370. That answer now has a short turn, which keeps the job where it is.
 
+## Figures
+
+These are single runs, on a machine that compilers filled.
+
+| run | 0.6.0 | now |
+|---|---|---|
+| A rolling restart beside 700 refused jobs with the library of 0.6, and 335 connections | 245 listed as refused; a peer was not ready in 60 s | all 698 listed; all 30 admitted jobs watched, and no page |
+| 2,000 jobs begin in 20 s, beside 30 on peers with a quarter of a core and TLS | 48 and 62 s late, in the tester's runs | 18 s late, and steady. Before the last three changes, 42 s, and 33 s with the library of 0.6 |
+
+**The second still fails.** The 32 assured jobs took 0.21 of each peer's 0.25 core, and the handshakes about as much as was left. A peer that is behind then spends its spare time polling, so it catches up by only a second or two a minute. With 100 jobs in place of 2,000, reports were 1.3 s old, but a first backlog of 8 s took 20 s to clear.
+
 ## The event loop's limit
 
 Admission let a peer's event loop reach 80% of a core after a loss, like the cores. On machines, reports fell behind sooner (1621). These are hundredths of a core, by `perf` on one of three peers with 220 mixed jobs and TLS, in one run.

@@ -53,6 +53,8 @@ A test draws 20,000 clusters and makes each worse in four ways. It found that la
 
 **Short jobs.** A stopped job counted at its full cost for a minute, so idle peers took 64 of 698 jobs of 2 s. It still keeps its place, but one that ran for under 10 s counts by the cube of that part, also among the 32. My first try, the square of 20 s, gave away the places of jobs that had run for 13 s, which `AJobKeepsItsPlace*` showed. It also went by the job's `last`, which comes seven seconds after its events. If many such jobs all return and then stay, the cluster is overfull. Counting every stopped job by its duty would have given away the places of jobs that restart.
 
+On three cores that compilers filled, 259 of 696 such jobs, ten a second, now had events acknowledged. Idle cores were not tried. A short job still counts in full until its first window's grace is over, and its CPU raises the cost of a unit, as it is never measured.
+
 ## Figures
 
 These are single runs of `bench/fleet/run_fleet.py --may-refuse` on five cores that the load shared, on a machine that was otherwise full.

@@ -10,4 +10,6 @@
 
 **Tests.** `Capacity.MoreLoadOrMoreLateness*`, `Capacity.CountsOnNoMore*`, `Capacity.LeavesTheEventLoop*`, `Gauge.*`, `Demand.*` and `CpuMeters.*`.
 
+**Still open.** On cores that others fill, most of ten short jobs a second are still refused.
+
 **Cost.** Fewer jobs are admitted where the event loop is the limit, and on a busy machine in a group of the default weight.

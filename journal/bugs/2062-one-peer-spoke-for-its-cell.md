@@ -6,6 +6,6 @@
 
 **Fix.** A claim or a placement that times out moves the contact on. A cell lists its ready peers first. A command goes on to other addresses while an answer lacks the job's cell.
 
-**Test.** `SeveralCells.OneSlowPeerStopsNoOtherCellsNewJobs`. The other two have only their scripts.
+**Test.** `SeveralCells.OneSlowPeerStopsNoOtherCellsNewJobs`. The commands have only their script. The unready peer's fix is not shown: its script no longer made the peer unready.
 
 **Cost.** A command about a job of a lost cell tries all its addresses first.
