@@ -31,6 +31,10 @@ It also changed the story of `Backlog.ASegmentIsNotSentAgainAndAgainToPeersThatA
 
 A 0.6.0 library has no such limit. It gains from the deadline, but can still collapse on a link that is over half full.
 
+## Still open
+
+`simulate --fleet --restarts 8800021` fails, alone among 20 fresh seeds of that kind. On a link that is 69% full, with three restarts, windows 72 to 74 have all their segments and list their workers as silent. Their watermarks seem to have queued behind later segments, and only segments begin a window's grace again. The next thing to try is to let a late watermark do so too.
+
 ## Early answers
 
 The present went ahead only at three times the pace of time, so not on a link that is 40% full. It now does from 2.2 times, where the backlog still gains a fifth of a second in each. On a link that is over 45% full, the present still waits its turn: sending it first would make the reports lose ground, and a heavy job shed.
