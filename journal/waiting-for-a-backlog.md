@@ -33,7 +33,8 @@ A 0.6.0 library has no such limit. It gains from the deadline, but can still col
 
 ## Still open
 
-`simulate --fleet --restarts 8800021` fails, alone among 20 fresh seeds of that kind. On a link that is 69% full, with three restarts, windows 72 to 74 have all their segments and list their workers as silent. Their watermarks seem to have queued behind later segments, and only segments begin a window's grace again. The next thing to try is to let a late watermark do so too.
+Three of 20 fresh seeds of `simulate --fleet --restarts` fail: 8800021, 8800031 and 8800042. In the first, on a link that is 69% full, windows have all their segments and list their workers as silent. Their watermarks queue behind later segments, and only segments begin a window's grace again.
+[A patch](unlanded/late-watermarks.patch) lets a late watermark do so too, and all three then pass. It changes every seed's story, and no other test has been run with it.
 
 ## Early answers
 
