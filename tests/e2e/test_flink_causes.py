@@ -101,7 +101,9 @@ def test_messages_match_and_every_sink_has_outputs(orders: Orders) -> None:
 
 
 def test_a_host_is_the_machine_where_flink_knows_one(orders: Orders) -> None:
-    report = orders.cluster.wait_for_report(JOB, lambda report: all("host" in worker for worker in report["workers"]))
+    report = orders.cluster.wait_for_report(
+        JOB, lambda report: report["workers"] and all("host" in worker for worker in report["workers"])
+    )
     assert {(worker["process"], worker["host"]) for worker in report["workers"]} == {
         ("tm-1", "127.0.0.11"),
         ("tm-2", "node-b"),

@@ -23,5 +23,7 @@ def test_files_and_statuses_are_the_same(shared_cluster: Cluster, tmp_path: Path
         assert len(lines) == 1000
         outcomes.append((sorted(lines), status))
     assert outcomes[0] == outcomes[1]
-    shared_cluster.wait_for_report("ordinary-flink", lambda report: all(row.get("ended") for row in report["workers"]))
+    shared_cluster.wait_for_report(
+        "ordinary-flink", lambda report: report["workers"] and all(row.get("ended") for row in report["workers"])
+    )
     assert_keeps_no_secret(shared_cluster, "ordinary-flink")

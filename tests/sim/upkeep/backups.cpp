@@ -114,8 +114,6 @@ void Upkeep::restore(Backups backups) {
                 [&, now = window_at(stage_.world.now())] { return record(oldest).given_up_through >= now; });
   }
   await("Healthy", [&] { return cluster_.healthy(); });
-  pass(10 * kSecond);
-  check_chains();
   for (const auto& [job, firsts] : backups.first_reports) {
     const WindowId last = latest[job];
     require(last != 0, job, firsts.begin()->second, "promise 2: no peer has the reports that a backup had");
@@ -132,6 +130,8 @@ void Upkeep::restore(Backups backups) {
       }
     }
   }
+  pass(10 * kSecond);
+  check_chains();
 }
 
 }  // namespace holdup::sim::upkeep
