@@ -1,7 +1,7 @@
 # Everyday jobs, and engine 5 against engine 4
 
 Engine 4 was right in 96% of the windows of random jobs, yet plain programs got answers that were wrong for as long as they ran. The grammar had no start-up, no idle stage and
-no job longer than a minute. So the causes of [those bugs](bugs/README.md) became a third grammar, and every report is now checked for contradictions.
+no job longer than a minute. So the causes of [those bugs](bugs/fixed-before-0.7.0.md) became a third grammar, and every report is now checked for contradictions.
 
 ## What the grammar found
 

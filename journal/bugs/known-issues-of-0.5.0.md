@@ -1,6 +1,6 @@
 # The known issues of 0.5.0, with their tests
 
-This is the table that the README of 0.5.0 carried. It names the test that was expected to fail for each issue, and what had been tried. [The manual](../../docs/known-issues.md) has the current list.
+This is the table that the README of 0.5.0 carried. It names the test that was expected to fail for each issue, and what had been tried. [The README](../../README.md#known-issues) has the current list.
 
 | what can happen | test | what was tried, or is needed |
 |---|---|---|

@@ -1,4 +1,4 @@
-// Wrong answers that docs/known-issues.md lists, and that no recording in the tests shows.
+// Wrong answers that the README lists, and that no recording in the tests shows.
 #include "analysis/job_matchers.hpp"
 #include "analysis/tasks.hpp"
 

@@ -1,0 +1,21 @@
+# 2084 to 2098: what the fixes of 0.7.0 left
+
+The author of each fix (a model) recorded these. Each has a number of its own, as the bug that it came from is fixed. None has a test.
+
+| bug | what is left, and why | from |
+|---|---|---|
+| 2084 | If no started copy and no running job names a late peer, nothing can tell that it exists. | [1830](1830-restore-did-not-wait-for-every-peer.md) |
+| 2085 | A roster of over 256 KiB is not copied into reports, and reports of 0.6 have none. | [1961](1961-restore-kept-the-reports-and-lost-the-roster.md) |
+| 2086 | In `campaign_restore.py seed=4 seconds=540 peers=6 fleet=1`, a job of 3 s paged for 7 s, about 20 s after the restore. It was not traced, and that build lacked `cluster_away`. Its goodbye probably fell in the lost time. | [1811](1811-cluster-gaps.md) |
+| 2087 | The probe is at the top of the directory. | [1964](1964-healthy-on-a-swapped-disk.md) |
+| 2088 | Messages that were lost in a life's last six seconds look like late ones, and excuse as many of a successor's. | [1820](1820-old-drops-hide-a-successor.md) |
+| 2089 | Nothing tells such a cut from a job that was killed and launched again. | [1821](1821-1404-time-took-a-member-off.md) |
+| 2090 | Only the new library can tell the peers that it distrusts them. | [1811](1811-job-that-distrusts-the-peers.md) |
+| 2091 | A peer does not start with files that fail their trial. etcd's part of the trial is skipped with no `/dev/shm`, or with a very long host name. | [1840](1840-certificates-that-etcd-refuses.md) |
+| 2092 | A cut-off peer answers 503 only if it has none of the job's pins. | [2003](2000-2003-ranges-and-readers.md) |
+| 2093 | Any query's outputs count as the application's progress. | [1921](1921-a-hung-query-beside-another.md) |
+| 2094 | The launcher tells a sweep from a lone signal by a witness process, within 0.2 s. | [1850](../the-launcher.md) |
+| 2095 | The adapters do not see that work. | [1804](../unfinished-work.md#open) |
+| 2096 | A slow link or lost packets have no worker's share of the path, so the rule that puts a hot key before noisy machines does not help them. | [1861](1861-a-noisy-machine-before-a-hot-key.md) |
+| 2097 | A first start gets 30 s before the JobManager says that the job is down. | [2004](2004-a-slow-start-was-a-failure.md) |
+| 2098 | Windows in which two holders restarted need all three. The 0.6 library does not pace its backlog. | [1833](../inherited-seats.md#what-it-costs), [1834](../waiting-for-a-backlog.md) |
