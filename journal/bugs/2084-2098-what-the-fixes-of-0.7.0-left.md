@@ -1,13 +1,13 @@
 # 2084 to 2098: what the fixes of 0.7.0 left
 
-The author of each fix (a model) recorded these. Each has a number of its own, as the bug that it came from is fixed. None has a test.
+The author of each fix (a model) recorded these. Each has a number of its own, as the bug that it came from is fixed.
 
 | bug | what is left, and why | from |
 |---|---|---|
 | 2084 | If no started copy and no running job names a late peer, nothing can tell that it exists. | [1830](1830-restore-did-not-wait-for-every-peer.md) |
 | 2085 | A roster of over 256 KiB is not copied into reports, and reports of 0.6 have none. | [1961](1961-restore-kept-the-reports-and-lost-the-roster.md) |
 | 2086 | In `campaign_restore.py seed=4 seconds=540 peers=6 fleet=1`, a job of 3 s paged for 7 s, about 20 s after the restore. It was not traced, and that build lacked `cluster_away`. Its goodbye probably fell in the lost time. | [1811](1811-cluster-gaps.md) |
-| 2087 | The probe is at the top of the directory. | [1964](1964-healthy-on-a-swapped-disk.md) |
+| 2087 | The probe is at the top of the directory. This was only read: in one run, the cluster was no longer Healthy 20 s after both folders were deleted. | [1964](1964-healthy-on-a-swapped-disk.md) |
 | 2088 | Messages that were lost in a life's last six seconds look like late ones, and excuse as many of a successor's. | [1820](1820-old-drops-hide-a-successor.md) |
 | 2089 | Nothing tells such a cut from a job that was killed and launched again. | [1821](1821-1404-time-took-a-member-off.md) |
 | 2090 | Only the new library can tell the peers that it distrusts them. | [1811](1811-job-that-distrusts-the-peers.md) |

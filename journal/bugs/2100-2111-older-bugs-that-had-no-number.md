@@ -1,6 +1,6 @@
 # 2100 to 2111: older open bugs that had no number
 
-A model collected these from the manual and the journal of 0.6.0, where they stood as limits, or as what a fix had left. Nothing was run, and none has a test. [The table](README.md) says what happens in each.
+A model collected these from the manual and the journal of 0.6.0, where they stood as limits, or as what a fix had left. Only 2105 was run again. [The table](README.md) says what happens in each.
 
 | bug | see |
 |---|---|

@@ -9,7 +9,7 @@ An expected failure passes while its bug shows, and fails once the bug is fixed.
 | bug | what happens | expected failure | file |
 |---|---|---|---|
 | | **Lost data** | | |
-| 2084 | After a restore, a late peer's windows are published again if no started copy and no running job with a 0.7 library names it. The cluster is then Degraded. | none yet | [2084](2084-2098-what-the-fixes-of-0.7.0-left.md) |
+| 2084 | After a restore, a late peer's windows are published again if no started copy and no running job with a 0.7 library names it. The cluster is then Degraded. | `test_a_restore_waits_for_a_peer_that_was_added_*` (soak) | [2084](2084-2098-what-the-fixes-of-0.7.0-left.md) |
 | 2083 | Beside a cut-off cell, a few jobs of about a second give up with nothing recorded. | none yet | [1844](1844-1845-2080-2083-cells-and-names.md) |
 | 2100 | After an outage, windows over five minutes old get no report, and a process that lived wholly within the outage is in none. | none yet | [2100](2100-2111-older-bugs-that-had-no-number.md) |
 | 2101 | A new saved incident has one copy for up to 8 s under Healthy, and full quotas drop the oldest sooner. | none yet | [2100](2100-2111-older-bugs-that-had-no-number.md) |
@@ -18,11 +18,11 @@ An expected failure passes while its bug shows, and fails once the bug is fixed.
 | 2087 | The disk probe misses the loss of only `reports` or `segments`, and a swap for an old copy. | none yet | [2084](2084-2098-what-the-fixes-of-0.7.0-left.md) |
 | 1625 | In cells that are a minute behind, a try to save an incident can be given up. | none yet | [teams and history](../unlanded/teams-and-history.md) |
 | 4 | A slow export can be overtaken by new events, and fail. | none yet | [004](004-exports-overtaken.md) |
-| 1835 | An export across a hole has only the latest whole stretch, and says so. | none yet | [1835](1835-readers-were-silent-at-holes.md) |
+| 1835 | An export across a hole has only the latest whole stretch, and says so. | `test_an_export_has_the_windows_on_both_sides_*` (soak) | [1835](1835-readers-were-silent-at-holes.md) |
 | 111 | Three replaced founders that restart on empty disks, out of the cluster's reach, form a second cluster. | `Identities.RetiredFoundersThatNoMemberReaches*` | [108](108-111-121-another-ledger.md) |
 | | **A report that is wrongly complete, or stays partial** | | |
 | 1301, 1630 | A restarted process that never reaches the cluster and sends no message is in no report, if its predecessor ended cleanly. | `Roster.ASuccessorThatNeverReachesTheCluster*` | [who leaves the roster](../who-leaves-the-roster.md) |
-| 2088 | So is one that sends no more messages than its predecessor lost in its last six seconds, or beside a backlog that never clears. | none yet | [2084](2084-2098-what-the-fixes-of-0.7.0-left.md) |
+| 2088 | So is one that sends no more messages than its predecessor lost in its last six seconds, or beside a backlog that never clears. | `test_a_successors_messages_list_it_*` | [2084](2084-2098-what-the-fixes-of-0.7.0-left.md) |
 | 2089 | In an elastic job with no `run`, a process that is cut off in the second in which the others stop leaves with them. | none yet | [2084](2084-2098-what-the-fixes-of-0.7.0-left.md) |
 | 2104 | A process that was never heard can be unlisted if the job has no coordinator, or if the coordinator reuses its block. | none yet | [2100](2100-2111-older-bugs-that-had-no-number.md) |
 | 1302 | An elastic job with no coordinator lists its old processes if it is killed, and relaunched elsewhere with the same `run` and other worker numbers. | none yet | [relaunches](../relaunches.md) |
@@ -38,7 +38,7 @@ An expected failure passes while its bug shows, and fails once the bug is fixed.
 | 1667 | A Spark stream that waits for its checkpoint's storage looks idle, and some threads of a PySpark job are not counted as work. | none yet | [teams and history](../unlanded/teams-and-history.md) |
 | 2093 | A hung Spark query meets `progress` while another has outputs. | none yet | [2084](2084-2098-what-the-fixes-of-0.7.0-left.md) |
 | 2095 | A Spark driver that hangs as it asks for offsets looks idle. A sink's own buffer is unseen, and a stale `pendingRecords` is believed. | none yet | [2084](2084-2098-what-the-fixes-of-0.7.0-left.md) |
-| 2105 | A stage or lone worker that was always slow is not found, and a mild quota or a host that is slow from the start gets a few all-clears. | none yet | [2100](2100-2111-older-bugs-that-had-no-number.md) |
+| 2105 | A stage or lone worker that was always slow is not found, and a mild quota or a host that is slow from the start gets a few all-clears. | `test_a_harmed_job_has_no_all_clear`, for the slow host | [2100](2100-2111-older-bugs-that-had-no-number.md) |
 | 1867 | The summary of a Spark log overlooks failed attempts and an executor with one slow wave, and counts speculative copies. A profile's forward pass before `zero_grad` is "script code", and a profile that begins with 4 KB of other metadata is refused. | `test_open_imports.py` | [1864](1864-1872-wrong-answers-and-figures.md) |
 | | **A wrong culprit** | | |
 | 1871 | Above 1,024 workers, a sample is taken for the job. Quiet pipelines draw confirmed findings, a cut-off host is called lost, a stage with too few tasks is missed, a lost rack lingers, and a hot key's share is too large. | `test_open_large.py`; none yet for the cut-off host | [1864](1864-1872-wrong-answers-and-figures.md) |
@@ -104,7 +104,7 @@ An expected failure passes while its bug shows, and fails once the bug is fixed.
 | 1120 | A standard stream that the job closed looks open after `holdup_open`. | `test_a_closed_stream_is_reopened_under_its_number` | [1120](1120-closed-standard-streams.md) |
 | 1244, 316 | Very short Dask tasks can take 60% longer, and short Spark queries 13%. | none yet | [1244](1244-measuring-dask-records.md) |
 | | **Installing and operating** | | |
-| 2080 | A peer on an empty disk can join the wrong cell for good, if one of its `--founders` has since moved there. | none yet | [1844](1844-1845-2080-2083-cells-and-names.md) |
+| 2080 | A peer on an empty disk can join the wrong cell for good, if one of its `--founders` has since moved there. | `test_a_replaced_peer_joins_its_own_cell_*` (soak) | [1844](1844-1845-2080-2083-cells-and-names.md) |
 | 2081 | The `give-up` that `status` advises is refused at another cell, and reports stay stopped. | `test_another_cell_takes_the_give_up_*` (soak) | [1844](1844-1845-2080-2083-cells-and-names.md) |
 | 2110 | Cells never forget a name and cannot be removed. A duplicate name leaves them Degraded for good, and a job waits for its own full cell though another has room. | none yet | [2100](2100-2111-older-bugs-that-had-no-number.md) |
 | 2091 | A peer cannot restart while its certificates are refused. With no `/dev/shm`, or a very long host name, etcd does not try new ones first. | none yet | [2084](2084-2098-what-the-fixes-of-0.7.0-left.md) |

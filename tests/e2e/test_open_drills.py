@@ -1,4 +1,4 @@
-"""The drills' wrong answers that are still open, each on a part of its recording, which bench/drills/cut.py made."""
+"""The drills' wrong answers that are still open, each on a part of its recording."""
 
 import json
 import statistics
@@ -15,7 +15,7 @@ def open_bug(number: int) -> pytest.MarkDecorator:
 
 
 def verdicts(recording: str, first: int, last: int) -> list[Json]:
-    trace = ROOT / f"tests/data/open-drills/{recording}.jsonl.gz"
+    (trace,) = (ROOT / "tests/data/open-drills").glob(f"{recording}.*")
     reports = map(json.loads, subprocess.check_output([BINARY, "analyze", trace, "--json"]).splitlines())
     by_window = {report["window"]: report["verdict"] for report in reports}
     return [by_window[window] for window in range(first, last + 1)]
@@ -34,8 +34,17 @@ def test_a_healthy_job_has_no_finding(recording: str, first: int, last: int) -> 
     assert [verdict for verdict in verdicts(recording, first, last) if not fits(verdict, HEALTHY)] == []
 
 
+@open_bug(1864)
+def test_a_stream_whose_input_pauses_has_no_slow_link() -> None:
+    assert "slow_link" not in [verdict["kind"] for verdict in verdicts("paused-input", 1799602632, 1799602707)]
+
+
 @pytest.mark.parametrize(
-    "recording, first, last", [pytest.param("triage-16603", 1799590396, 1799590406, marks=open_bug(1662))]
+    "recording, first, last",
+    [
+        pytest.param("triage-16603", 1799590396, 1799590406, marks=open_bug(1662)),
+        pytest.param("throttled-from-the-start", 1799550138, 1799550188, marks=open_bug(2105)),
+    ],
 )
 def test_a_harmed_job_has_no_all_clear(recording: str, first: int, last: int) -> None:
     assert "none" not in [verdict["kind"] for verdict in verdicts(recording, first, last)]
