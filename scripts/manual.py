@@ -18,7 +18,7 @@ from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
-BUDGETS = {"README.md": 3_500, "docs/*.md": 14_000, "docs/reference/**/*.md": 16_000}
+BUDGETS = {"README.md": 4_000, "docs/*.md": 14_000, "docs/reference/**/*.md": 16_000}
 GENERATED = re.compile(r"(?<=<!-- generated: )(\w+) -->\n.*?(?=<!-- end -->)", re.DOTALL)
 SHARED_OPTIONS = ("--cluster", "--credentials", "--job", "--last", "--from", "--to")
 

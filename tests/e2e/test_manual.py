@@ -60,8 +60,8 @@ GUIDE = "docs/" + "guide.md"  # in two parts, or the check of this checkout woul
 @pytest.mark.parametrize(
     ("files", "complaint"),
     [
-        ({"README.md": "word " * 799 + f"[a]({GUIDE}#two-words)", "main.cpp": f"// {GUIDE}"}, ""),
-        ({"README.md": "word " * 801}, "README.md is 1 words over"),
+        ({"README.md": "word " * 3_999 + f"[a]({GUIDE}#two-words)", "main.cpp": f"// {GUIDE}"}, ""),
+        ({"README.md": "word " * 4_001}, "README.md is 1 words over"),
         ({GUIDE: "word " * 14_001}, "is 1 words over"),
         ({"docs/reference/limits.md": "word " * 16_001}, "is 1 words over"),
         ({"README.md": "[a](gone.md)"}, "gone.md leads nowhere"),

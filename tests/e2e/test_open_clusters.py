@@ -111,6 +111,7 @@ def test_another_cell_takes_the_give_up_that_status_advises(tmp_path: Path) -> N
             peer.kill()
         for peer in lost:
             wait_for(lambda: cluster.run("admin", "remove", peer.address).returncode == 0, "the removal")
+        time.sleep(12)  # for the other cell to hear of the removals
         advised = wait_for(lambda: re.search(r"admin\s+give-up\s+([\d.:]+)", cluster.run("status").stdout), "advice")
         order = cluster.run("admin", "give-up", advised[1], "--cluster", cluster.peers[0].address)
         assert order.returncode == 0, order.stderr

@@ -42,7 +42,7 @@ def test_a_stream_whose_input_pauses_has_no_slow_link() -> None:
 @pytest.mark.parametrize(
     "recording, first, last",
     [
-        pytest.param("triage-16603", 1799590396, 1799590406, marks=open_bug(1662)),
+        ("triage-16603", 1799590396, 1799590406),
         pytest.param("throttled-from-the-start", 1799550138, 1799550188, marks=open_bug(2105)),
     ],
 )

@@ -44,7 +44,7 @@ def spark_summary(folder: Path, slots: list[int], attempts: list[Attempt]) -> st
     add(1, "JobStart", {"Job ID": 0, "Submission Time": millis(1), "Stage Infos": [stage], "Stage IDs": [0]})
     add(1, "StageSubmitted", {"Stage Info": stage})
     for number, (partition, host, start, stop, reason) in enumerate(attempts):
-        info = {"Task ID": number, "Index": partition, "Partition ID": partition, "Launch Time": millis(start)}
+        info: Json = {"Task ID": number, "Index": partition, "Partition ID": partition, "Launch Time": millis(start)}
         info |= {"Executor ID": str(host), "Host": f"node-{host}", "Speculative": reason == "TaskKilled"}
         info["Attempt"] = sum(earlier.partition == partition for earlier in attempts[:number])
         add(start, "TaskStart", ids | {"Task Info": info | {"Finish Time": 0}})

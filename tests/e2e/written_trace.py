@@ -42,6 +42,6 @@ class Trace:
 
     def reports(self) -> list[Json]:
         lines = "\n".join(map(json.dumps, self._events))
-        command = [BINARY, "analyze", "-", "--json"]
+        command = [str(BINARY), "analyze", "-", "--json"]
         done = subprocess.run(command, input=lines, stdout=subprocess.PIPE, text=True, check=True, timeout=300)
         return [json.loads(line) for line in done.stdout.splitlines()]

@@ -8,12 +8,12 @@ import torch.distributed as dist
 from torch.utils.checkpoint import checkpoint
 
 
-class Tree(torch.nn.Linear):
+class Tree(torch.nn.Linear):  # type: ignore[misc]
     def forward(self, x: torch.Tensor, depth: int = 280) -> torch.Tensor:
         return super().forward(self(x, depth - 1) if depth else x)
 
 
-class Recomputed(torch.nn.Linear):
+class Recomputed(torch.nn.Linear):  # type: ignore[misc]
     def forward(self, x: torch.Tensor) -> torch.Tensor:
         return checkpoint(super().forward, x, use_reentrant=True)
 

@@ -1,4 +1,4 @@
-# 2084 to 2098: what the fixes of 0.7.0 left
+# 2084 to 2099, and 2112: what the fixes of 0.7.0 left
 
 The author of each fix (a model) recorded these. Each has a number of its own, as the bug that it came from is fixed.
 
@@ -15,7 +15,9 @@ The author of each fix (a model) recorded these. Each has a number of its own, a
 | 2092 | A cut-off peer answers 503 only if it has none of the job's pins. | [2003](2000-2003-ranges-and-readers.md) |
 | 2093 | Any query's outputs count as the application's progress. | [1921](1921-a-hung-query-beside-another.md) |
 | 2094 | The launcher tells a sweep from a lone signal by a witness process, within 0.2 s. | [1850](../the-launcher.md) |
-| 2095 | The adapters do not see that work. | [1804](../unfinished-work.md#open) |
+| 2095 | The adapters do not see that work. One Spark stream's latency read 0.35 s, against its own 2.5 s. | [1804](../unfinished-work.md#open) |
 | 2096 | A slow link or lost packets have no worker's share of the path, so the rule that puts a hot key before noisy machines does not help them. | [1861](1861-a-noisy-machine-before-a-hot-key.md) |
 | 2097 | A first start gets 30 s before the JobManager says that the job is down. | [2004](2004-a-slow-start-was-a-failure.md) |
 | 2098 | Windows in which two holders restarted need all three. The 0.6 library does not pace its backlog. | [1833](../inherited-seats.md#what-it-costs), [1834](../waiting-for-a-backlog.md) |
+| 2099 | The fix ends the rest between failing batches, which only an objective turns into a page. For tasks that never get a worker, the last live run paged for Spark and not for Dask, and the change that followed was not run live. | [1920](1920-failing-batches-meet-objectives.md), [1922](1922-dask-with-no-worker-is-all-clear.md) |
+| 2112 | `Admission.KeepsTheAdmittedJobsOnTime*` fails at 5 of 10 other seeds, `FullCells.LeaveRefusedJobs*` at 2 of 10, and `BehindABacklog.ThePresentGoesFirst*` at 2 to 4 of 12. So any change to the simulation's timing can fail the gate. `simulate --successors 11` once crashed in `Faults::cut_off_for_good`, which was not traced. | [admission](../admission.md) |
