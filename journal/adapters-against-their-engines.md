@@ -4,6 +4,8 @@
 
 ## Fixed
 
+Spark's rows (1662, 1666, 1667) were fixed only in [the unlanded work](unlanded/teams-and-history.md), and are open here.
+
 | bug | the adapter assumed | what happens | now |
 |---|---|---|---|
 | 1660 | Passes without gradients that take 0.25 s are an evaluation. | A slow simulator stretches a policy's rollout past that, so the fault marked itself as planned work. | Passes that were once quicker stay a part of the step, unless their records more than double. The drill's first suspect came after 0.6 s, where it had taken 5.5 s. |

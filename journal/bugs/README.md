@@ -29,7 +29,7 @@ An expected failure passes while its bug shows, and fails once the bug is fixed.
 | 1302 | An elastic job with no coordinator lists its old processes if it is killed, and relaunched elsewhere with the same `run` and other worker numbers. | none yet | [relaunches](../relaunches.md) |
 | 1826 | A finished worker is listed if others go on recording its messages, or if a new coordinator vouches for it again. | none yet | [who leaves the roster](../who-leaves-the-roster.md) |
 | 2082 | A restarted process is `silent` while its job's cell is cut off from the cells whose addresses it has. | none yet | [1844](1844-1845-2080-2083-cells-and-names.md) |
-| 1834 | After an outage, on a link that is over two thirds full, healthy workers can be listed as `silent`. | none yet | [waiting for a backlog](../waiting-for-a-backlog.md#still-open) |
+| 1834 | After an outage, a link that is over half full can leave reports partial, with healthy workers listed as `silent`. | none yet | [waiting for a backlog](../waiting-for-a-backlog.md#still-open) |
 | 2085 | After a restore, an elastic job whose roster is over 256 KiB lists one worker needlessly. | none yet | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
 | | **A wrong all-clear** | | |
 | 1865 | There are all-clears between the stalls of one fault, and beside a latency of three times the usual. | `test_there_is_no_all_clear_between_the_stalls_*` | [1864](1864-1872-wrong-answers-and-figures.md) |
