@@ -1,6 +1,7 @@
 // A cluster that is offered more jobs than its CPU can carry.
 #include <gmock/gmock.h>
 
+#include "analysis/open_bugs.hpp"
 #include "peer/hazards.hpp"
 #include "segment/envelope.hpp"
 #include "sim/source.hpp"
@@ -10,6 +11,7 @@ namespace {
 
 using testing::AllOf;
 using testing::Ge;
+using testing::Gt;
 using testing::HasSubstr;
 using testing::Le;
 
@@ -18,7 +20,7 @@ class Admission : public testing::Test {
  protected:
   static constexpr std::size_t kAssured = 3, kOffered = 50, kLeastFit = 8, kMostFit = 14;
 
-  explicit Admission(std::uint64_t seed = 1) : stage(seed, std::getenv("HOLDUP_NARRATE") != nullptr) {
+  Admission() {
     for (const char* address : {"a", "b", "c"}) add_peer(address);
     EXPECT_TRUE(within(10, [&] { return is_healthy(); }));
   }
@@ -76,49 +78,21 @@ class Admission : public testing::Test {
   }
   std::size_t refused_at(const wire::Address& peer) { return peers.at(peer).status()->admission->refused.size(); }
 
-  sim::Stage stage;
+  sim::Stage stage{1, std::getenv("HOLDUP_NARRATE") != nullptr};
   sim::Oracle oracle{stage};
   std::map<wire::Address, sim::Machine> peers;
   std::map<std::string, std::string> told;  // what each job's library has printed
   std::map<std::string, sim::Source> sources;
 };
 
-// The busiest peer sets the limit, and so few jobs fall unevenly in about half of all runs, which then rightly admit
-// fewer. This plays the first run that fills the cluster, or else the last that it tried.
-class FullAdmission : public Admission {
- protected:
-  FullAdmission() : Admission(first_seed_that_fills()) {}
-
- private:
-  struct Trial : Admission {
-    explicit Trial(std::uint64_t seed) : Admission(seed) {}
-    void TestBody() override {
-      offer(kOffered);
-      run(35);
-      admitted = watched().size();
-      EXPECT_LE(admitted, kMostFit);
-    }
-    std::size_t admitted = 0;
-  };
-
-  static std::uint64_t first_seed_that_fills() {
-    constexpr std::uint64_t kLastSeed = 8;
-    for (std::uint64_t seed = 1; seed < kLastSeed; ++seed) {
-      Trial trial(seed);
-      trial.TestBody();
-      if (trial.admitted >= kLeastFit) return seed;
-    }
-    return kLastSeed;
-  }
-};
-
-TEST_F(FullAdmission, KeepsTheAdmittedJobsOnTimeThroughAPeersLossAndTellsTheOthers) {
+TEST_F(Admission, KeepsTheAdmittedJobsOnTimeThroughAPeersLossAndTellsTheOthers) {
   offer(kOffered);
   run(25);
   const WindowId steady = now();
   run(10);
   const std::vector<std::string> admitted = watched();
-  EXPECT_THAT(admitted.size(), AllOf(Ge(kLeastFit), Le(kMostFit)));
+  EXPECT_OPEN_BUG(2005, admitted.size(), Ge(kLeastFit));
+  EXPECT_THAT(admitted.size(), AllOf(Gt(kAssured), Le(kMostFit)));
   EXPECT_LT(longest_delay(steady), 2 * kSecond);
   for (const auto& [address, peer] : peers) EXPECT_EQ(refused_at(address), kOffered - admitted.size());
   EXPECT_THAT(peers.at("c").status()->admission->reason, HasSubstr("% busy"));
