@@ -4,12 +4,13 @@ A model that wrote none of these changes read the difference between ab6f0911 an
 
 ## Tests that were changed or removed
 
-No expected failure was removed or made less strict. No fixed seed of the simulation was dropped or replaced, though the changes to the peers give each another story.
+Two changes are looser without a sound reason: the admission test that chooses its seed, and the wait in `--chores`. No expected failure of 0.6 was removed or made less strict. No seed of `simulate` was dropped or replaced, though the changes to the peers give each another story.
 
 ### Fault scenarios and simulations
 
 | change | finding |
 |---|---|
+| `Admission.KeepsTheAdmittedJobsOnTime*` became `FullAdmission.*`, and plays the first of seeds 1 to 8 that admits eight jobs. | **Looser, and its seed changed after it failed.** Seed 1 now admits six. What it demands after the peer's loss is the same, but the lower bound need hold in only one run of eight. By its author's count, the old test failed at about half of all seeds before this change too. A later check fails at one or two seeds in ten, and nobody has traced that. Both should count as open bugs. |
 | `two_holders_restart_at_once` allows no partial report, where it allowed three. | Stricter. Its timing and workload are the same. |
 | `control_every_member_restored_from_a_backup` kills the fourth peer and gives it up. | **Its steps changed**, as the old ones demanded bug 301. It adds a demand for the wait, and keeps the refusals' times and `revised`. That the peer goes on refusing once the ledger has passed its own head is now shown only after its restart. |
 | `--chores` takes backups in a random order, adds and removes peers between them, and starts one late. | **The workload changed**, and is harder. There is a new check that no job forgets its past. Reports that only a since removed peer's backup had are not demanded. |
@@ -42,6 +43,7 @@ No expected failure was removed or made less strict. No fixed seed of the simula
 | `test_a_rank_that_finalizes_amid_an_exception_*` | A little looser, as a report may show the rank ended before its exit is known. That report is true. The list is the same, and now has a deadline. |
 | `test_focus.py`, `test_page.py`, `test_sparse_numbers.py` and `all_ended` in `test_flink.py` wait for the right report or gauge. | As strict. |
 | `test_a_terminals_interrupt_arrives_once` moved, and no longer suspends the launcher. | As strict, unless the command gets no core for 0.2 s. A second signal could then merge with the first, and go unseen. |
+| Two new tests of the launcher check only in the soak that its reporter answers within 2 s. | They need quick cores. The gate has lost nothing that it had in 0.6. |
 | `test_a_shell_that_succeeds_does_not_hide_a_crash` wants a page. | Stricter. Before Linux 6.15 it takes a page or a warning. |
 | `test_a_rotation_is_finished_before_anything_else` | The two lines that it wanted were bug 1805. It checks each step's exact files. |
 | `test_upgrade.py` leaves ab6f0911 out of the test of refused libraries, and expects no refused workers of it. | Sound, as that library is accepted. It has a test of its own, which demands every event. |
@@ -60,6 +62,8 @@ No expected failure was removed or made less strict. No fixed seed of the simula
 | The letter `w` in `tests/api/harm_test.cpp` has no written-off worker. | Weaker by itself. `ElasticEnding.AJobThatCarriedOnWithoutAWorker*` has that story, through the seal. |
 | Four tests in `rules_test.yml` also give `holdup_paging_seconds`. | The alerts are the same. The branch for peers that lack this series is gone, and so is untested. |
 | `Sampling.LeavesUnavailable*` expects `process_cpu_ns`. | As strict. |
+| The new test of a short job's place wants it to count as no job. | It follows a change of the rule, and checks a long job too. |
+| The README's budget in `test_manual.py` is 4,000 words in place of 800. | The limit is looser on purpose, as the known issues move there. The test still tries a word on either side. |
 | `Segments.*` name versions that are one higher. | As strict. |
 | `demand_test.cpp`, `engines_test.cpp`, `objectives_test.cpp` and `vanishing_test.cpp` | Helpers moved, or the file was renamed. |
 
