@@ -4,7 +4,7 @@ A model that wrote none of these changes read the difference between ab6f0911 an
 
 ## Tests that were changed or removed
 
-Two changes are looser without a sound reason: the admission test that chooses its seed, and the wait in `--chores`. No expected failure of 0.6 was removed or made less strict. No seed of `simulate` was dropped or replaced, though the changes to the peers give each another story.
+Two changes were looser without a sound reason: the admission test that chose its seed, and the wait in `--chores`. Both have since been undone, and the admission test's lower bound is an expected failure (2112). No expected failure of 0.6 was removed or made less strict. No seed of `simulate` was dropped or replaced, though the changes to the peers give each another story.
 
 ### Fault scenarios and simulations
 

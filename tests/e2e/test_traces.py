@@ -110,6 +110,8 @@ def fed_twice(shared_cluster: Cluster, tmp_path_factory: pytest.TempPathFactory)
     awkward = tmp_path_factory.mktemp("traces") / "awkward.jsonl"
     write_awkward_trace(awkward)
     expected = analyze(awkward)
+    assert not any("fate" in report for report in expected)
+    expected[-1]["fate"] = "down"  # only a cluster sees that the silent worker's process is still there
     assert shared_cluster.run("feed", awkward, "--job", "twice").returncode == 0
     first = shared_cluster.wait_for_report("twice")["window"]
     assert analysis(published(shared_cluster, "twice", first, len(expected))) == analysis(expected)

@@ -91,7 +91,7 @@ TEST_F(Admission, KeepsTheAdmittedJobsOnTimeThroughAPeersLossAndTellsTheOthers) 
   const WindowId steady = now();
   run(10);
   const std::vector<std::string> admitted = watched();
-  EXPECT_OPEN_BUG(2005, admitted.size(), Ge(kLeastFit));
+  EXPECT_OPEN_BUG(2112, admitted.size(), Ge(kLeastFit));
   EXPECT_THAT(admitted.size(), AllOf(Gt(kAssured), Le(kMostFit)));
   EXPECT_LT(longest_delay(steady), 2 * kSecond);
   for (const auto& [address, peer] : peers) EXPECT_EQ(refused_at(address), kOffered - admitted.size());
