@@ -25,16 +25,15 @@ With that alone, simulated links that were 40% and 55% full lost nothing. At 60%
 | A limit on quick links too | It gained nothing there, and upset two tests of a backlog's cost. |
 | **A limit from the start, lifted while Puts are quick** | 24 to 48 all pass at 70%. |
 
-The limit showed that shedding had leant on the collapse. A job with a backlog may lose 12 s of ground, which takes 24 s on a link with half of what it needs, and only time-outs had made that 20. A job now also sheds once its deliveries have been getting slower for 16 s. With 12 s, a job shed whose sources had only stalled for six.
+The limit showed that shedding had leant on the collapse. A job with a backlog could lose 12 s of ground, which takes 24 s on a link with half of what it needs, and only time-outs had made that 20. A job now also sheds once its deliveries have been getting slower for 16 s. With 12 s, a job shed whose sources had only stalled for six. That rule needs deliveries to be at their slowest, so a dip of under a second delayed it, and `Overload.IsABacklogThatGoesOnGrowing` failed. Lowering the 16 s to 14 did not help. A job may now lose 10 s of ground, where the stalled one loses 6.3 s.
 
-It also changed the story of `Backlog.ASegmentIsNotSentAgainAndAgainToPeersThatAreFull`, which then failed in about half of our runs: a holder that had room for one Put was sent 64. After a prompt refusal it is now sent 16, and one more for each that it takes. Doing so after a time-out as well made an overloaded job shed 5 s later.
+It also changed the story of `Backlog.ASegmentIsNotSentAgainAndAgainToPeersThatAreFull`, which then failed in about half of our runs: a holder that had room for one Put was sent 64. After a prompt refusal it is now sent four, and one more for each that it takes. With 16 the test failed again once admission had changed. Doing so after a time-out as well made an overloaded job shed 5 s later.
 
 A 0.6.0 library has no such limit. It gains from the deadline, but can still collapse on a link that is over half full.
 
 ## Still open
 
-Three of 20 fresh seeds of `simulate --fleet --restarts` fail: 8800021, 8800031 and 8800042. In the first, on a link that is 69% full, windows have all their segments and list their workers as silent. Their watermarks queue behind later segments, and only segments begin a window's grace again.
-[A patch](unlanded/late-watermarks.patch) lets a late watermark do so too, and all three then pass. It changes every seed's story, and no other test has been run with it.
+On a link that was 69% full, windows had all their segments and still listed their workers as silent (`simulate --fleet --restarts` 8800021, 8800031, 8800042 and then 4). Their watermarks queued behind later segments, and only segments began a window's grace again. A late watermark now does so too. No search of fresh seeds has been made since, so the bug stays listed.
 
 ## Early answers
 

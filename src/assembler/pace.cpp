@@ -15,7 +15,7 @@ constexpr Nanos kMostLostGround = 3 * kSecond;
 constexpr Nanos kMostLostGroundIfFull = 2 * kSecond;
 // Sources that all send a backlog at once fill the links' queues, and some then get nothing through for seconds. So a
 // job may lose as much ground as that backlog was long, up to this.
-constexpr Nanos kMostLostGroundInBacklog = 12 * kSecond;
+constexpr Nanos kMostLostGroundInBacklog = 10 * kSecond;
 // Deliveries that have been getting slower for this long are past that burst, and show an overload.
 constexpr Nanos kLongestSinking = 16 * kSecond;
 constexpr Nanos kTrendTime = 2 * kSecond;

@@ -251,7 +251,11 @@ void Admission::note_segments_synced(StreamId id, const Batch& batch) {
 void Admission::note_statements_synced(StreamId id, const Batch& batch) {
   OpenStream* stream = streams_.find(id);
   for (std::size_t i = 0; stream != nullptr && i < batch.items.size(); ++i) {
-    const auto window = stream->windows.find(window_of(batch.items[i].header.slice));
+    const WindowId filed_under = window_of(batch.items[i].header.slice);
+    // A backlog's watermarks queue behind its later segments.
+    if (batch.statements[i].kind == wire::Statement::Kind::watermark)
+      stream->grace.took_segment(context_.loop.now(), filed_under, stream->record->opened);
+    const auto window = stream->windows.find(filed_under);
     if (window != stream->windows.end())
       window->second.filed.add(window->first, batch.items[i].bytes, batch.statements[i]);
   }

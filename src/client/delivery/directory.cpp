@@ -10,7 +10,7 @@ namespace {
 constexpr std::size_t kMaxBytesInFlight = 6 * kMiB;
 constexpr std::size_t kMaxPutsInFlight = 64;
 // A peer that has turned a Put away at once may have room for few more. Each that it takes allows another.
-constexpr std::size_t kPutsAfterRefusal = 16;
+constexpr std::size_t kPutsAfterRefusal = 4;
 // A Put is a slice, unless that is very large. With more than a few seconds of them queued, a link that has little to
 // spare would carry only Puts whose time is up.
 constexpr std::size_t kMaxLargePutsInFlight = 16, kFewBytesInFlight = 256 * kKiB;
