@@ -72,7 +72,7 @@ void Renewal::note_failure() {
 
 std::string Renewal::warning() const {
   if (loop_.now() < falls_back_until_) return "runs etcd with the earlier ca.pem, as it failed with the new one";
-  if (loop_.now() - settled_at_ < kRenewalTakes) return "";
+  if (!credentials_ || loop_.now() - settled_at_ < kRenewalTakes) return "";
   return "still runs etcd with earlier credentials, until all members vote and have the new ones";
 }
 

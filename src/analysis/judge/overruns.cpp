@@ -153,9 +153,9 @@ class OverrunMeter {
     if (running < kWindowLength / 2) return {};  // it will soon end, and then its records are known
     const std::int64_t records = now_.seen.workers[id].last().records;
     // With no sign that it works, it may only be waiting for what a silent worker holds.
-    if (records == 0 && !now_.seen.workers[id].vitals.cpu_ns && !now_.seen.spec.silent.empty()) return {};
-    const bool large = is_taken_for_large(now_, id, stage_) ||
-                       (is_task(id, overrun(running), kMaxAmount) && is_large(running, running, records));
+    const bool is_guessed = is_taken_for_large(now_, id, stage_);
+    if (is_guessed && !now_.seen.workers[id].vitals.cpu_ns && now_.totals.lacking > 0) return {};
+    const bool large = is_guessed || (is_task(id, overrun(running), kMaxAmount) && is_large(running, running, records));
     return {.why = large ? Overrun::larger : Overrun::dearer, .lost = overrun(running), .run = running, .open = true};
   }
 

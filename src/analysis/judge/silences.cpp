@@ -85,8 +85,10 @@ class SilentRoots : WaitGraph {
   bool is_old(WorkerId id, bool awaited) const {
     const Member& member = now_.members[id];
     const Finding& named = now_.before.incident.finding;
-    const bool was_the_root = now_.before.incident.goes_on() && named.culprit.kind == Trouble::silent_worker &&
-                              !named.guessed && now_.share_a_machine(named.witness, {id, kNobody});
+    // In a stall's first window, the true root may not have shown yet.
+    const bool was_the_root = now_.before.incident.goes_on() && now_.before.incident.windows > 1 &&
+                              named.culprit.kind == Trouble::silent_worker && !named.guessed &&
+                              now_.share_a_machine(named.witness, {id, kNobody});
     const Nanos silence = silence_of(member), long_after = now_.overdue() + kLongestDrain;
     const bool went_on =
         !was_the_root && silence > std::max(symptom_.halted_for, root_in_sight_.value_or(0)) + long_after;

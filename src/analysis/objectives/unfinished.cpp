@@ -215,14 +215,19 @@ class Stocktaking {
   }
 
   // A source's fetch, a filler and planned work hold no record. Nor does a run that is older than all progress, which
-  // serves the job for as long as that lasts.
+  // serves the job for as long as that lasts, or one that only feeds results which tell their own latency. A run that
+  // goes on putting out has let go of what it held.
   Nanos time_in_hand(WorkerId id) const {
     const WorkerFacts& worker = seen_.workers[id];
     const Nanos running = seen_.running_for(worker);
     if (running < kLeastAge || !now_.members[id].is_whole() || !leads_to_results(id)) return 0;
     const OpId op = worker.last().op;
-
-    const bool holds_none = (is_outside(op) && !now_.members[id].receives) || now_.fillers.contains(seen_.ops[op]) ||
+    const Member& member = now_.members[id];
+    const bool is_aside = levels_.tells_latency && !member.receives && !member.outputs.known &&
+                          member.usual_records == 0 && worker.last().records == 0;
+    const bool lets_go = worker.total(&WorkerSummary::outputs) > 0 && running > kWindowLength;
+    const bool holds_none = is_aside || lets_go || (is_outside(op) && !member.receives) ||
+                            now_.fillers.contains(seen_.ops[op]) ||
                             running > (levels_.since_begun + 1) * kWindowLength || in_planned_work_.contains(id);
     return holds_none ? 0 : running;
   }
