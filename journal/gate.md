@@ -146,3 +146,7 @@ The first two were traced in [the unlanded work](unlanded/teams-and-history.md),
 | The virtual jobs of some twenty files | They have `--seed=1`. | No assertion changed, and no fault scenario was touched. |
 
 **A shared compiler cache can hold a wrong object.** ccache hashes a file, and `scripts/runner/slot` then waits for a free core before the compiler reads it again. A header that was edited in that wait gave an object with the new layout under the old hash, and another checkout's program crashed in `free`. The gate now has ccache compile the text that it hashed.
+
+## A wait that never began
+
+`test_a_wait_for_a_small_message_names_it` failed once on a full machine: rank 0 had no wait for message 9, and had one for 10. Rank 1 slept for 50 ms from its own leaving of the barrier. If rank 0 has no core for that long, the message is already there and there is rightly no wait. That is the cause by reading, and was not reproduced. Rank 1 now sleeps from the arrival of rank 0's message, and for half a second. The assertions are unchanged.

@@ -26,7 +26,8 @@ int main(int argc, char** argv) {
   for (int way = 0; way < 5; ++way) {
     got = ++sent;
     if (rank == 1) {
-      usleep(50000);
+      PMPI_Probe(other, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE); /* rank 0 is about to wait */
+      usleep(500000);
       MPI_Sendrecv(&sent, 1, MPI_INT, other, 0, &got, 1, MPI_INT, other, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
     } else if (way == 0) {
       MPI_Send_c(&sent, 1, MPI_INT, other, 0, MPI_COMM_WORLD);
