@@ -150,3 +150,7 @@ The first two were traced in [the unlanded work](unlanded/teams-and-history.md),
 ## A wait that never began
 
 `test_a_wait_for_a_small_message_names_it` failed once on a full machine: rank 0 had no wait for message 9, and had one for 10. Rank 1 slept for 50 ms from its own leaving of the barrier. If rank 0 has no core for that long, the message is already there and there is rightly no wait. That is the cause by reading, and was not reproduced. Rank 1 now sleeps from the arrival of rank 0's message, and for half a second. The assertions are unchanged.
+
+## Twenty events that were all
+
+`test_a_worker_that_returns_as_the_peers_restart_is_listed` wanted over 20 events of the returned worker, or its listing. Since restarted peers keep their seats, the report is complete, so the count decides. The worker has 50 a second, and opens only once three peers have died. It failed once with exactly 20, which is what an opening 0.6 s into the window gives. The process now tells what it recorded, and three reports must each have all of that or list it. The faults and their timing are unchanged.

@@ -15,12 +15,19 @@ class Process:
     def __init__(self, cluster: Cluster, workers: int, run: str, seeds: str, job: str = "job") -> None:
         command = [sys.executable, str(Path(__file__).with_name("steered_job.py")), job, str(workers), run]
         environment = cluster.environment | BINDING | {"HOLDUP_CLUSTER": seeds}
-        self.child = subprocess.Popen(command, env=environment, stdin=subprocess.PIPE, bufsize=0)
+        self.child = subprocess.Popen(
+            command, env=environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0
+        )
 
     def do(self, *orders: str) -> "Process":
         assert self.child.stdin
         self.child.stdin.write("".join(f"{order}\n" for order in orders).encode())
         return self
+
+    def windows_of_runs(self, worker: int) -> list[int]:
+        self.do(f"tell {worker}")
+        assert self.child.stdout
+        return [int(word) for word in self.child.stdout.readline().split()]
 
     def finish(self) -> None:
         self.child.communicate()

@@ -58,8 +58,12 @@ def test_a_worker_that_returns_as_the_peers_restart_is_listed(cluster: Cluster, 
     for peer in cluster.peers:
         peer.restart()
     report_of(cluster, window + 8)
-    report, *later = cluster.reports("job", window)
-    assert report["workers"][1]["events"] > 20 or 1 in listed(report) or any("missed" in each for each in later)
+    reports = cluster.reports("job", window)
+    runs = process.windows_of_runs(1)
+    assert sum(window <= each < window + 3 for each in runs) > 20
+    for index, report in enumerate(reports[:3]):
+        has_all = report["workers"][1]["events"] >= runs.count(report["window"])
+        assert has_all or 1 in listed(report) or any("missed" in each for each in reports[index + 1 :])
 
 
 def test_a_reopened_worker_whose_process_exits_in_an_outage_is_listed(cluster: Cluster, start: Start) -> None:
