@@ -154,3 +154,7 @@ The first two were traced in [the unlanded work](unlanded/teams-and-history.md),
 ## Twenty events that were all
 
 `test_a_worker_that_returns_as_the_peers_restart_is_listed` wanted over 20 events of the returned worker, or its listing. Since restarted peers keep their seats, the report is complete, so the count decides. The worker has 50 a second, and opens only once three peers have died. It failed once with exactly 20, which is what an opening 0.6 s into the window gives. The process now tells what it recorded, and three reports must each have all of that or list it. The faults and their timing are unchanged.
+
+## A lane that was not yet full
+
+`Handshakes.AQueueOfThemHoldsUpNoConnectedCaller` failed once, as the newcomer was served at once. The test queued work to block the lane's threads, and did not wait for them to take it. The lane serves first whoever has least running, so a thread that woke late took the handshake. The test now waits until all are blocked.

@@ -55,12 +55,13 @@ def test_a_worker_that_returns_as_the_peers_restart_is_listed(cluster: Cluster, 
         peer.kill()
     if TRIGGER:
         process.do("open 1")
+    opened_in = int(time.time())
     for peer in cluster.peers:
         peer.restart()
     report_of(cluster, window + 8)
     reports = cluster.reports("job", window)
     runs = process.windows_of_runs(1)
-    assert sum(window <= each < window + 3 for each in runs) > 20
+    assert runs.count(opened_in + 1) > 20
     for index, report in enumerate(reports[:3]):
         has_all = report["workers"][1]["events"] >= runs.count(report["window"])
         assert has_all or 1 in listed(report) or any("missed" in each for each in reports[index + 1 :])

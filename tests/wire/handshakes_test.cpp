@@ -3,7 +3,9 @@
 #include <gmock/gmock.h>
 
 #include <asio/io_context.hpp>
+#include <atomic>
 
+#include "base/cores.hpp"
 #include "wire/harness.hpp"
 #include "wire/tls_stream.hpp"
 
@@ -104,10 +106,16 @@ TEST_F(Handshakes, AQueueOfThemHoldsUpNoConnectedCaller) {
   const Frame request{kSourceRequest, "hello", {}};
   ASSERT_EQ(connected.call(peer.address, request).head, "hello");
   std::promise<void> release;
-  const auto block = [released = release.get_future().share()] { released.wait(); };
+  const auto blocked = std::make_shared<std::atomic<int>>();
+  const auto block = [blocked, released = release.get_future().share()] {
+    ++*blocked;
+    released.wait();
+  };
   peer.on_loop([&](Runtime& runtime) {
     for (int i = 0; i < 8; ++i) runtime.loop().offload(Lane::handshake, 0, block, [] {});
   });
+  // The lane is fair, so the newcomer would get any of its threads that is still free.
+  while (*blocked < std::clamp(static_cast<int>(usable_cores()) / 2, 1, 4)) std::this_thread::yield();
   auto queued = newcomer.start(peer.address, request);
   EXPECT_EQ(queued.wait_for(std::chrono::milliseconds(200)), std::future_status::timeout);
   EXPECT_EQ(connected.call(peer.address, request).head, "hello");
