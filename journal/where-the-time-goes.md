@@ -64,3 +64,8 @@ Reports were in order, and every shed window said so. They were over 10 s late a
 3. **Fewer bytes and requests for each source.** Two thirds of a peer's busy time is in the kernel, and shedding began there.
 
 The first has since been [worked on](a-culprit-in-a-shedding-crowd.md) with this run's reports, and has not been run on machines again.
+
+## 3. Which windows does the judge wait for among machines that have noise of their own?
+
+On one machine, 32 real workers had a straggler, a hot key and a slow link named in 1.9 to 2.1 s. But they share one host's noise, and a rival or lost packets cannot strike one of them. No run on machines has ever kept its events, so a change to the judge could not be tried against real noise without a new cluster.
+The judge's rules for crowds begin at 32 workers, so 48 machines are enough. Four jobs of 100 s at a low rate of events leave bundles that can be replayed.
