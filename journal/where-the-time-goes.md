@@ -65,7 +65,41 @@ Reports were in order, and every shed window said so. They were over 10 s late a
 
 The first has since been [worked on](a-culprit-in-a-shedding-crowd.md) with this run's reports, and has not been run on machines again.
 
-## 3. Which windows does the judge wait for among machines that have noise of their own?
+## 3. The starting point: 0.6.0 at full size
+
+**At ab6f0911,** with the same machines and job, once each with `--seed 90417 --healthy 90 --faults 16 --peer-losses 4` and `--seed 31337 --healthy 40 --faults 8 --fault-seconds 15`. The mean worker lost 5% of its time to its host, and a few lost 50 to 85% in some seconds. Nothing was shed, and the reports held exactly the 44,961,799,008 acknowledged events.
+
+| from the onset of 21 harmful faults | median | within 3 s | within 10 s | the limit |
+|---|---|---|---|---|
+| the first suspect is right for good | 3.0 s | 12 | | |
+| the verdict is right for good | **3.9 s** | **6** | **17** | 1.2 s |
+| the same, for two frozen machines | 7.3 and 7.5 s | 0 | 2 | 1.7 s |
+
+The limit is a second of evidence and 0.18 s to report it. Of the 3.9 s, the first window's close took 0.5, its report 0.7, and further windows 2.7.
+
+| ms from the close, in 79 healthy windows | half | 90% | last | the limit |
+|---|---|---|---|---|
+| A machine's last segment is on two disks | 18 | 56 | 112 | 100 |
+| The peers know that all have delivered | 258 | 396 | 682 | 104 |
+| The window is sealed | 306 | 494 | 778 | 116 |
+| The path is walked and added up | 635 | 1,002 | 1,357 | 158 |
+| It is judged and published | 683 | 1,102 | 1,488 | 182 |
+| A reader has it | **733** | **1,172** | **1,519** | **184** |
+
+| percent of the time | computing | kernel, which includes sending | disk | idle | taken by the host |
+|---|---|---|---|---|---|
+| peer 0 | 7 | 21 | 3 | 25 | 45 |
+| peer 1 | 10 | 20 | 3 | 65 | 3 |
+| peer 2 | 9 | 20 | 3 | 62 | 6 |
+| the mean worker | 26 | 10 | 0 | 59 | 5 |
+
+The peers mostly waited, for peer 0. While it was frozen or dead, the median report took 0.31 to 0.40 s.
+
+## 4. Which windows does the judge wait for among machines that have noise of their own?
 
 On one machine, 32 real workers had a straggler, a hot key and a slow link named in 1.9 to 2.1 s. But they share one host's noise, and a rival or lost packets cannot strike one of them. No run on machines has ever kept its events, so a change to the judge could not be tried against real noise without a new cluster.
 The judge's rules for crowds begin at 32 workers, so 48 machines are enough. Four jobs of 100 s at a low rate of events leave bundles that can be replayed.
+
+**At c96dcd88,** with `--rate 2000 --healthy 36 --faults 4 --fault-seconds 8` and seeds 101 to 104, which cost 10 core-hours. The hosts were calm: the mean worker lost under 1%, and only two were ever ill.
+All 16 faults were named for good, in 1.5 to 2.6 s. In 12 of the 14 that were not frozen, the culprit was the first suspect one window before it was the verdict, and it was confirmed one window after. So on calm hosts the judge waits for one window. The rest of the 2.7 s at full size presumably comes from noise.
+Rests of 8 s were too short for the grader, which took the last fault's backlog for the usual latency, and so called three faults harmless.

@@ -7,6 +7,7 @@ It exits with 1 if a promise was broken, a healthy machine's restart was advised
 import argparse
 import itertools
 import json
+import math
 import sys
 from collections import Counter
 from collections.abc import Callable
@@ -62,6 +63,10 @@ def names(fault: Fault, answer: Answer) -> bool:
     return is_at(fault, answer.body["verdict"]) and answer.body["verdict"]["kind"] in VERDICTS[fault.kind]
 
 
+def confirms(fault: Fault, answer: Answer) -> bool:
+    return names(fault, answer) and bool(answer.body["verdict"].get("confirmed"))
+
+
 def suspects(fault: Fault, answer: Answer) -> bool:
     return any(is_at(fault, first) for first in answer.body.get("suspects", [])[:1])
 
@@ -99,6 +104,7 @@ class Run:
             "harm": round(min(self.witness.harm(fault.onset_s, fault.end_s), 999), 1),
             "suspect_s": for_good_s(suspects),
             "verdict_s": for_good_s(names),
+            "confirmed_s": for_good_s(confirms),
             "instead": dict(Counter(label(each.body["verdict"]) for each in during if not names(fault, each))),
         }
 
@@ -145,11 +151,16 @@ class Run:
         def within(field: str, seconds: float) -> str:
             return f"{sum(each[field] is not None and each[field] <= seconds for each in harmful)} of {len(harmful)}"
 
+        def times(field: str) -> Json:
+            return spread(math.inf if each[field] is None else each[field] for each in harmful)
+
         return {
             "faults": faults,
             "harmful_faults": len(harmful),
             "first_suspect_in_3_s": within("suspect_s", SUSPECT_WITHIN_S),
+            "verdict_in_3_s": within("verdict_s", SUSPECT_WITHIN_S),
             "verdict_in_10_s": within("verdict_s", VERDICT_WITHIN_S),
+            **{field: times(field) for field in ("suspect_s", "verdict_s", "confirmed_s")},
             "other_accusations": self.other_accusations(),
             "healthy_verdicts": dict(Counter(each.body["verdict"]["kind"] for each in healthy)),
             "million_events_per_s": round(sum(each.body["events"] for each in healthy) / len(healthy) / 1e6, 1),
