@@ -16,7 +16,7 @@ An expected failure passes while its bug shows, and fails once the bug is fixed.
 | 2101 | A new saved incident has one copy for up to 8 s under Healthy, and full quotas drop the oldest sooner. | none yet | [2100](2100-2111-older-bugs-that-had-no-number.md) |
 | 2102 | A job that was forgotten before a second cell joined may change cell, which hides its old reports. Overlapping restores can put one name in two cells. | none yet | [2100](2100-2111-older-bugs-that-had-no-number.md) |
 | 2103 | A window that is too large, or that crashes a peer twice, is only counted. Later ones may be skipped too. | none yet | [2100](2100-2111-older-bugs-that-had-no-number.md) |
-| 2087 | The disk probe misses the loss of only `reports` or `segments`, and a swap for an old copy. | none yet | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
+| 2087 | The disk probe misses the loss of only `reports` or `segments`, and a swap for an old copy. | `test_a_peer_that_has_lost_its_reports_*` (soak) | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
 | 1625 | In cells that are a minute behind, a try to save an incident can be given up. | none yet | [teams and history](../unlanded/teams-and-history.md) |
 | 4 | A slow export can be overtaken by new events, and fail. | none yet | [004](004-exports-overtaken.md) |
 | 1835 | An export across a hole has only the latest whole stretch, and says so. | `test_an_export_has_the_windows_on_both_sides_*` (soak) | [1835](1835-readers-were-silent-at-holes.md) |
@@ -25,9 +25,9 @@ An expected failure passes while its bug shows, and fails once the bug is fixed.
 | 1301, 1630 | A restarted process that never reaches the cluster and sends no message is in no report, if its predecessor ended cleanly. | `Roster.ASuccessorThatNeverReachesTheCluster*` | [who leaves the roster](../who-leaves-the-roster.md) |
 | 2088 | So is one that sends no more messages than its predecessor lost in its last six seconds, or beside a backlog that never clears. | `test_a_successors_messages_list_it_*` | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
 | 2089 | In an elastic job with no `run`, a process that is cut off in the second in which the others stop leaves with them. | none yet | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
-| 2104 | A process that was never heard can be unlisted if the job has no coordinator, or if the coordinator reuses its block. | none yet | [2100](2100-2111-older-bugs-that-had-no-number.md) |
-| 1302 | An elastic job with no coordinator lists its old processes if it is killed, and relaunched elsewhere with the same `run` and other worker numbers. | none yet | [relaunches](../relaunches.md) |
-| 1826 | A finished worker is listed if others go on recording its messages, or if a new coordinator vouches for it again. | none yet | [who leaves the roster](../who-leaves-the-roster.md) |
+| 2104 | A process that was never heard can be unlisted if the job has no coordinator, or if the coordinator reuses its block. | `test_a_process_that_was_never_heard_*` (soak) | [2100](2100-2111-older-bugs-that-had-no-number.md) |
+| 1302 | An elastic job with no coordinator lists its old processes if it is killed, and relaunched elsewhere with the same `run` and other worker numbers. | `test_a_relaunch_with_other_numbers_*` (soak) | [relaunches](../relaunches.md) |
+| 1826 | A finished worker is listed if others go on recording its messages, or if a new coordinator vouches for it again. | `test_a_finished_worker_is_not_listed_after_*` (soak) | [who leaves the roster](../who-leaves-the-roster.md) |
 | 2082 | A restarted process is `silent` while its job's cell is cut off from the cells whose addresses it has. | none yet | [1844](1844-1845-2080-2083-cells-and-names.md) |
 | 1834 | After an outage, a link that is over half full can leave reports partial, with healthy workers listed as `silent`. | none yet | [waiting for a backlog](../waiting-for-a-backlog.md#still-open) |
 | 2085 | After a restore, an elastic job whose roster is over 256 KiB lists one worker needlessly. | none yet | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
@@ -81,7 +81,7 @@ An expected failure passes while its bug shows, and fails once the bug is fixed.
 | 1866, 1646 | Slowed training can show its usual throughput, and a small topic that falls behind sets a whole stream's. Only eight stages count, and a pace under 0.36 outputs a second is misread. | two in `test_open_figures.py`; none yet for 1646 | [1864](1864-1872-wrong-answers-and-figures.md) |
 | 1431 | A stream that is catching up can be confirmed as falling behind. | none yet | [1864](1864-1872-wrong-answers-and-figures.md) |
 | 1525, 1665 | The `gain` of a Spark job can be off by a third or more. | `test_the_gain_of_a_spark_job_*`, `test_the_gain_is_near_the_true_one` | [measures of real programs](../measures-of-real-programs.md) |
-| 1868 | The page gives a large job's sample as a host's whole, hides a breach behind a standing finding, says that a breach has "nothing to fix", rounds limits, and blames the peer for a revoked token. | none yet | [1864](1864-1872-wrong-answers-and-figures.md) |
+| 1868 | The page gives a large job's sample as a host's whole, hides a breach behind a standing finding, says that a breach has "nothing to fix", rounds limits, and blames the peer for a revoked token. | two in `test_open_operations.py` (soak) | [1864](1864-1872-wrong-answers-and-figures.md) |
 | 2092 | A cut-off peer lists only the saved incidents that it has, and `incidents` omits a breach that has no finding. | none yet | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
 | 246, 353 | The page leaves operators within one worker unjoined. | `test_every_operator_of_the_demo_job_is_joined` | [job shape](../job-shape.md) |
 | | **A late or absent answer** | | |
@@ -117,8 +117,8 @@ An expected failure passes while its bug shows, and fails once the bug is fixed.
 | 2110 | Cells never forget a name and cannot be removed. A duplicate name leaves them Degraded for good, and a job waits for its own full cell though another has room. | none yet | [2100](2100-2111-older-bugs-that-had-no-number.md) |
 | 2116 | A malformed label or objective after a comma is refused together with the good one before it, which 0.6.0 kept. `pkill -n` signals the launcher's helper process, and not the job. | none yet | [2113](2113-2121-a-second-look-at-the-fixes.md) |
 | 2117 | After `--rotate all` beside a dead member, its return or replacement stops the ledger for about 12 s. An upgrade beside a dead peer costs each job two seconds of events that were not yet acknowledged. | none yet | [2113](2113-2121-a-second-look-at-the-fixes.md) |
-| 2091 | A peer cannot restart while its certificates are refused. With no `/dev/shm`, or a very long host name, etcd does not try new ones first. | none yet | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
-| 58 to 61, 2111 | Without credentials, any local user can administer the cluster. With them, all jobs share one token, any certificate of the authority can pose as a peer, and a revoked token's open stream goes on. | none yet | [2100](2100-2111-older-bugs-that-had-no-number.md) |
+| 2091 | A peer cannot restart while its certificates are refused. With no `/dev/shm`, or a very long host name, etcd does not try new ones first. | `test_a_peer_restarts_with_the_certificate_*` (soak) | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
+| 58 to 61, 2111 | Without credentials, any local user can administer the cluster. With them, all jobs share one token, any certificate of the authority can pose as a peer, and a revoked token's open stream goes on. | `test_a_revoked_tokens_stream_ends` (soak) | [2100](2100-2111-older-bugs-that-had-no-number.md) |
 | 1847 | A peer with its etcd member can take 1.3 GiB, against a budget of 1 GB, beside a coordinator that vouches quickly. | none yet | [1847](1847-1880-1884-late-answers.md) |
 | 1335, 330 | A wiped peer of a cluster with many jobs is slow to be ready, in proportion to its history. | `Fleet.AWipedPeerIsReadyInSeconds*` | [318](318-322-330-944-late-reports-again.md) |
 | 1337 | On Kubernetes, removing an unreachable etcd member can stall reports for 10 s, and the image's etcd is outdated. | none yet | [47](47-56-the-ledger-stops.md) |
