@@ -73,6 +73,7 @@ def test_a_peer_restarts_with_the_certificate_that_it_kept(tmp_path: Path) -> No
         shutil.copy(make_credentials(tmp_path / "other") / "peer/peer.key", keys / "peer")
         peer = cluster.peers[0]
         peer.restart()
-        assert (process := peer.restarted)
+        assert peer.restarted
+        process = peer.restarted
         wait_for(lambda: process.poll() is not None or peer.get("/readyz").status == 200, "its start or its end")
         assert process.poll() is None
