@@ -21,10 +21,11 @@ Nanos nanos(double seconds) { return std::llround(seconds * kSecond); }
 Plan read_plan(const nlohmann::json& given) {
   const std::map<std::string, Blow::Kind> kinds = {
       {"rival", Blow::Kind::rival}, {"loss", Blow::Kind::loss}, {"frozen", Blow::Kind::frozen}};
-  Plan plan{.settings{.workers = given.at("workers"), .rate = given.at("rate"), .duration = nanos(given.at("duration_s"))},
-            .load = given.at("load"),
-            .noise = given.at("noise"),
-            .seed = given.at("seed")};
+  Plan plan{
+      .settings{.workers = given.at("workers"), .rate = given.at("rate"), .duration = nanos(given.at("duration_s"))},
+      .load = given.at("load"),
+      .noise = given.at("noise"),
+      .seed = given.at("seed")};
   for (const nlohmann::json& fault : given.at("faults")) {
     if (const nlohmann::json& spec = fault.at("spec"); spec.is_string()) {
       plan.settings.faults.all.push_back(synth::parse_fault(spec.get<std::string>(), plan.settings.workers));

@@ -18,7 +18,8 @@ Network::Network(const Plan& plan, std::deque<Machine>& machines)
 
 void Network::send(Nanos time, Frame frame) {
   const double theft = machines_[frame.from].theft(time) + machines_[frame.to].theft(time);
-  const auto flight = kLeastFlight + static_cast<Nanos>(-std::log(unit(random_)) * (kUsualExtra + kExtraPerTheft * theft));
+  const auto flight =
+      kLeastFlight + static_cast<Nanos>(-std::log(unit(random_)) * (kUsualExtra + kExtraPerTheft * theft));
   segment::TcpFigures figures{.bytes = 64 + std::llround(frame.records.all * sizeof(synth::Record)),
                               .sending_ns = 2 * flight,
                               .segments = 1,

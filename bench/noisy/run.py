@@ -2,6 +2,7 @@
 """Plays plans of bench/machines in virtual time, among noisy machines, and grades them as a real run is graded."""
 
 import argparse
+import gc
 import json
 import subprocess
 import sys
@@ -58,6 +59,7 @@ def play(plan: Plan, seed: int, options: argparse.Namespace) -> list[Json]:
 
 
 def grade(options: argparse.Namespace, seed: int) -> Json:
+    gc.disable()  # which would spend most of the time on the reports
     options.seed = seed
     plan = draw(options, ["machine"] * (options.peers + 1 + options.workers))
     run = Run(Played(plan, play(plan, seed, options), options.delay))
@@ -69,7 +71,7 @@ def grade(options: argparse.Namespace, seed: int) -> Json:
     return {
         "faults": [run.grade_fault(fault) | {"seed": seed, "strength": fault.strength} for fault in plan.faults],
         "others": [each | {"seed": seed} for each in run.other_accusations()],
-        "calm": Counter(each["kind"] + (" confirmed" if each.get("confirmed") else "") for each in calm),
+        "calm": Counter(" ".join([each["kind"], *filter(each.get, ("confirmed", "saturated"))]) for each in calm),
         "latency_s": run.witness.usual_latency_s,
     }
 

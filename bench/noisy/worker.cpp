@@ -124,7 +124,8 @@ void Worker::read_input() {
   const double records = records_in(next_input_ - from) * synth::between(random_(), 0.92, 1.08);
   double flood = 0;
   for (const synth::Fault& fault : plan_.settings.faults.all) {
-    if (fault.kind != synth::Fault::Kind::skew || !fault.active(from) || !synth::in_one_row(id_, fault.worker)) continue;
+    if (fault.kind != synth::Fault::Kind::skew || !fault.active(from) || !synth::in_one_row(id_, fault.worker))
+      continue;
     Link& hot = link(Exchange::by_card, fault.worker);
     const double more = (fault.factor - 1) * records * hot.share;
     hot.unsent = {hot.unsent.all + more, hot.unsent.hot + more};
@@ -189,7 +190,8 @@ void Worker::run(Op op, double cpu, double records) {
 }
 
 void Worker::work(Op op, double records, double share) {
-  const double set = plan_.load * kSecond / pace_.records_per_second * share * plan_.settings.faults.slowdown(id_, now_);
+  const double set =
+      plan_.load * kSecond / pace_.records_per_second * share * plan_.settings.faults.slowdown(id_, now_);
   run(op, records * (set + kPerRecord), records);
 }
 

@@ -107,6 +107,7 @@ Case::Case(const Case& of_job, const Observation& observation, const Past& past)
       active(of_job.active),
       longest_running(of_job.longest_running),
       since_end(of_job.since_end),
+      usual_burst(of_job.usual_burst),
       on_one_host(of_job.on_one_host),
       keeps_up(of_job.keeps_up),
       has_gaps(of_job.has_gaps),

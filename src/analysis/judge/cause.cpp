@@ -246,8 +246,10 @@ std::string commonest_frame(const std::vector<std::string>& frames) {
 // has filled does so too, so a link that was seen to queue is taken to go on doing so.
 Cause cause_in_link(const Case& now, const Finding& finding) {
   const auto link = now.seen.links.find(finding.witness);
-  // While TCP backs off, it sends little, and so little again.
-  if (lossy_network_at(now, finding.witness) != nullptr) return Cause::packet_loss;
+  // While TCP backs off, it sends little, and so little again. But then a message has waited for a time-out.
+  const bool was_never_sent_again = link != now.seen.links.end() && link->second.woken_most < kRetransmission &&
+                                    now.seen.workers.at(link->second.from).vitals.retransmissions == 0;
+  if (!was_never_sent_again && lossy_network_at(now, finding.witness) != nullptr) return Cause::packet_loss;
   if (link == now.seen.links.end()) return Cause::unknown;
   const LinkDelays& delays = link->second;
   const WorkerFacts &sender = now.seen.workers.at(delays.from), &receiver = now.seen.workers.at(delays.to);

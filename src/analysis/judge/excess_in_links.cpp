@@ -1,4 +1,5 @@
 #include "analysis/judge/cause.hpp"
+#include "analysis/judge/crowd.hpp"
 #include "analysis/judge/excess.hpp"
 #include "analysis/judge/slow_collectives.hpp"
 
@@ -263,17 +264,20 @@ class LinkJudge {
   std::unique_ptr<Finding> find(PieceId id, const LinkPast& link, std::vector<Witness>& workers) const {
     const Nanos expected = usual(id);
     const bool in_flight = is_in_long_flight(id, link);
-    if ((link.age >= now_.span && !in_flight) || link.delay <= times(expected, kLinkSpread) || link.on_path == 0)
+    // A machine of the crowd takes the path for a while, and an accused link that is as slow as ever has not gone.
+    const bool is_hidden = has_a_crowd(now_) && link.age == 0 && !link.fitful && now_.accuses(id);
+    if ((link.age >= now_.span && !in_flight) || link.delay <= times(expected, kLinkSpread) ||
+        (link.on_path == 0 && !is_hidden))
       return nullptr;
     Ratio share = now_.of_job(link.on_path, id.second);
+    const PathFacts& path = now_.seen.lanes[0];
+    const Ratio of_a_path = ratio(link.delay, link.delay + scale(path.length, kMicrosecond, path.votes));
+    if (is_hidden) share = std::max(share, of_a_path);
     // While all wait for such a message, the job seems to wait for input, and the path says nothing.
     if (in_flight) share = std::max(share, ratio(link.delay, link.delay + now_.before.usual_step));
     // Few of a wide job's outputs pass through any one link, but those that do are late by all of its delay.
-    if (now_.keeps_up && !link.fitful && link.delay >= kMillisecond) {
-      const PathFacts& path = now_.seen.lanes[0];
-      share = std::max(share, std::min(times(share, kFewPaths),
-                                       ratio(link.delay, link.delay + scale(path.length, kMicrosecond, path.votes))));
-    }
+    if (now_.keeps_up && !link.fitful && link.delay >= kMillisecond)
+      share = std::max(share, std::min(times(share, kFewPaths), of_a_path));
     // A walk cannot begin in a message that is still on its way, so it misses much of a long flight. An old timing
     // does not prolong an accusation.
     if (!now_.keeps_up && !link.fitful && link.delay >= kSliceLength && (link.age == 0 || !now_.accuses(id)))

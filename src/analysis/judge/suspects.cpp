@@ -2,6 +2,7 @@
 
 #include "analysis/judge/cause.hpp"
 #include "analysis/judge/confirmation.hpp"
+#include "analysis/judge/crowd.hpp"
 #include "analysis/judge/excess.hpp"
 #include "analysis/judge/limit.hpp"
 #include "analysis/judge/measures/overtime.hpp"
@@ -186,6 +187,7 @@ std::vector<Finding> find_suspects(const Case& now, const Symptom& symptom, Past
   WorkExcess work = excess_in_work(now, symptom, next);
   const std::vector<Witness> links = excess_in_links(now, work.dearer, next);
   if (now.mostly_missing()) return {};
+  allow_for_the_crowd(now, work.dearer, next);
   allow_for_newcomers(now, symptom, work.dearer, next);
   excuse_displaced_work(now, next, work);
   if (std::optional<Finding> narrow = find_narrow_stage(now, next); narrow)

@@ -4,6 +4,7 @@
 #include "analysis/judge/change_of_pace.hpp"
 #include "analysis/judge/clues.hpp"
 #include "analysis/judge/confirmation.hpp"
+#include "analysis/judge/crowd.hpp"
 #include "analysis/judge/demand.hpp"
 #include "analysis/judge/elastic.hpp"
 #include "analysis/judge/harm.hpp"
@@ -21,6 +22,7 @@
 #include "analysis/judge/silences.hpp"
 #include "analysis/judge/speeds.hpp"
 #include "analysis/judge/suspects.hpp"
+#include "analysis/judge/tcp_trouble.hpp"
 #include "analysis/judge/unseen_successors.hpp"
 #include "analysis/judge/victims.hpp"
 #include "analysis/judge/visits.hpp"
@@ -49,9 +51,10 @@ void take_accused(const Case& now, Verdict& verdict) {
   const bool has_confirmed = std::ranges::any_of(accused, [&](const Track* track) {
     return track->finding().culprit.is_accused() && was_confirmed(now, track->finding());
   });
-  // A machine that is grossly slow is late to send and to wake, too.
+  // A machine that is grossly slow is late to send and to wake, too. It does not lose packets.
   const auto ends_on_a_slow_machine = [&](const Finding& link) {
-    return link.culprit.in_network() && std::ranges::any_of(verdict.next.tracks, [&](const Track& track) {
+    return link.culprit.in_network() && !counts_lost_packets(link) &&
+           std::ranges::any_of(verdict.next.tracks, [&](const Track& track) {
              const Finding& slow = track.finding();
              return track.accused && slow.culprit.kind == Trouble::slow_worker && slow.slowness >= log_of(kOverdue) &&
                     was_confirmed(now, slow) && now.share_a_machine(slow.witness, link.witness);
@@ -65,9 +68,11 @@ void take_accused(const Case& now, Verdict& verdict) {
     // More work, or a stage that is a little dearer, is often only what another fault leaves behind.
     const bool secondary = finding.cause == Cause::more_work ||
                            (finding.culprit.kind == Trouble::slow_operator && finding.slowness < log_of(kMarked));
-    const Ratio weight = (finding.excess + finding.off_path) / (secondary ? 2 : 1);
+    // What strikes now and then has not gone in between.
+    const Ratio lately = finding.is_fitful() ? times(track->names.front().first, kOne - kNameFade) / now.span : 0;
+    const Ratio weight = std::max(finding.excess + finding.off_path, lately) / (secondary ? 2 : 1);
     const bool has_gross_cause = finding.culprit.kind == Trouble::slow_worker && finding.cause != Cause::unknown &&
-                                 finding.slowness >= log_of(kGross);
+                                 finding.slowness >= log_of(kGross) && !is_of_the_crowd(now, finding);
     return std::tuple(!finding.culprit.by_design, !is_out_of_the_way(now, finding, verdict.next), !yields,
                       track->doubt < kClear / 2, is_new, !finding.has_crept(), weight * (has_gross_cause ? 2 : 1));
   });

@@ -139,9 +139,10 @@ struct WorkPast {
   std::string limit;                    // the stage that the last window named for a harm with no other culprit
   std::map<std::string, std::int64_t> turn_costs;  // of a record, when an on-demand job last left each stage behind
   std::vector<Ratio> bursts;  // the largest that ended in each of the latest windows (measures/overtime.hpp)
+  Ratio next_in_line = 0;     // the usual slowness of that machine, as crowd.hpp explains
 
   MSGPACK_DEFINE(visits, newcomers, in_collectives, usual_in_collectives, replies, recoveries, since_recovery,
-                 slow_wake_ups, machines, rounds, limit, turn_costs, bursts)
+                 slow_wake_ups, machines, rounds, limit, turn_costs, bursts, next_in_line)
 };
 
 }  // namespace holdup::analysis

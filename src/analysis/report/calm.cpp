@@ -194,7 +194,11 @@ bool is_saturated(const Case& now) {
     if (use != nullptr && now.members[id].is_live()) stages[use->op].push_back(now.members[id].busy);
   }
   const auto is_full = [](const auto& stage) { return stage.second.size() > 1 && median(stage.second) >= kFlatOut; };
-  return now.is_flat_out() || std::ranges::any_of(stages, is_full);
+  // Where one result is begun before the last is out, the path never pauses, though the sources wait for their input.
+  const BacklogTotals& input = now.totals.input;
+  const bool awaits_input =
+      input.backlog < times(input.read, percent(1)) && now.totals.busy < now.totals.workers * kAlike;
+  return (now.is_flat_out() && !awaits_input) || std::ranges::any_of(stages, is_full);
 }
 
 bool is_unknown(const Verdict& verdict) { return verdict.health != Verdict::Health::fine; }

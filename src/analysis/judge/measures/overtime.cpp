@@ -1,12 +1,6 @@
 #include "analysis/judge/measures/overtime.hpp"
 
 namespace holdup::analysis {
-namespace {
-
-// Among fewer workers, bursts that keep coming are a fault that moves or returns.
-constexpr int kLeastCrowd = 32;
-
-}  // namespace
 
 // A window that says nothing of a worker leaves its overtime as it was.
 std::vector<Member> add_overtime(const Observation& seen, const Past& past, std::vector<Member> members) {
@@ -23,13 +17,14 @@ std::vector<Member> add_overtime(const Observation& seen, const Past& past, std:
 
 // In long steps every worker is busy for whole windows, and in lock step none has a queue. Where many are flat out, a
 // fault gives them no overtime. Machines that seldom run out of time still come near it, beside one that has.
+// Overtime that would confirm a finding is never usual.
 Ratio usual_burst_of(const Past& past, const JobTotals& totals) {
   const std::vector<Ratio>& bursts = past.work.bursts;
   const bool has_time = kLearning * totals.usually_flat_out < totals.workers && windows_in(past.usual_step) == 1;
   const bool has_bursts = quantile(bursts, percent(75)) >= kLeastBurst || totals.most_overtime >= kLeastBurst;
   const bool is_a_crowd = totals.workers >= kLeastCrowd && !totals.in_lock_step && has_time;
   return is_a_crowd && has_bursts && std::ssize(bursts) >= kManyRuns
-             ? std::max(percent(1), quantile(bursts, percent(90)))
+             ? std::clamp(quantile(bursts, percent(90)), percent(1), kConfirmed)
              : 0;
 }
 
@@ -39,8 +34,9 @@ void note_bursts(const Case& now, Past& next) {
   if (!now.has_past() || now.mostly_missing() || (now.before.harmed && incident.finding.confirmed)) return;
   std::vector<Ratio>& bursts = next.work.bursts;
   Ratio& largest = bursts.emplace_back();
-  for (const WorkerId id : now.seen.ids()) {
-    if (now.members[id].overtime == 0) largest = std::max(largest, now.before.members[id].overtime);
+  const Case& job = now.job();
+  for (const WorkerId id : job.seen.ids()) {
+    if (job.members[id].overtime == 0) largest = std::max(largest, job.before.members[id].overtime);
   }
   if (std::ssize(bursts) > kMemory) bursts.erase(bursts.begin());
 }

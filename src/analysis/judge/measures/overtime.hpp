@@ -9,6 +9,9 @@
 
 namespace holdup::analysis {
 
+// Among fewer workers, bursts that keep coming are a fault that moves or returns.
+inline constexpr int kLeastCrowd = 32;
+
 // Adds the window to the overtime of `members`.
 std::vector<Member> add_overtime(const Observation& seen, const Past& past, std::vector<Member> members);
 
