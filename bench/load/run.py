@@ -20,9 +20,12 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests" / "e2e"))
+ROOT = Path(__file__).resolve().parents[2]
+sys.path += [str(ROOT / directory) for directory in ("tests/e2e", "tests/faults", "bench/machines")]
 from grading import Seen, combine, grade  # noqa: E402
 from local_cluster import BINARY, Cluster, Json, make_credentials  # noqa: E402
+from phases import steps  # noqa: E402
+from starving import VICTIMS, WAYS, starving  # noqa: E402
 from truth import FAULTS, Fault, Truth, draw_faults  # noqa: E402
 from usage import Usage  # noqa: E402
 
@@ -47,9 +50,13 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--peer-binary", type=Path, default=BINARY, help="another build's holdup, for the peers alone")
     parser.add_argument("--tls", action="store_true", help="give the local cluster credentials")
     parser.add_argument("--upset", choices=["kill", "pause"], help="the last peer, at half time; a pause lasts 5 s")
+    parser.add_argument("--starve", choices=WAYS, help="keep peers short of CPU throughout, in this way")
+    parser.add_argument("--starved", choices=VICTIMS, default="leader", help="which, by their parts in the ledger")
+    parser.add_argument("--steps", action="store_true", help="time each step from a window's close to its report")
     parser.add_argument("--silent-worker", action="store_true", help="the last worker's events never come")
     parser.add_argument("--finished-worker", action="store_true", help="the last worker's process exits after 2 s")
     parser.add_argument("--cluster", help="use this cluster, whose costs are then not measured")
+    parser.add_argument("--read-from", help="the peer that serves the reports; by default, one that is left alone")
     parser.add_argument("--part", default="0/1", help="I/N plays the Ith of N shares of the workers; part 0 grades")
     parser.add_argument(
         "--at", type=int, help="the start in Unix seconds, and the faults' seed; the same for all parts"
@@ -68,8 +75,10 @@ def parse_options() -> argparse.Namespace:
     options.only = f"{first}-{end - 1}"
     options.turn = options.turn or options.duration
     options.fault = [kind for kind in options.fault or ["straggler"] if kind != "none"]
-    if options.cluster and (options.upset or options.tls):
-        parser.error("--upset and --tls need the local cluster")
+    if options.cluster and (options.upset or options.tls or options.starve or options.steps):
+        parser.error("--upset, --starve, --steps and --tls need the local cluster")
+    if options.upset and options.starve:
+        parser.error("--upset cannot have --starve")
     if options.parts > 1 and not (options.cluster and options.at):
         parser.error("--part needs --cluster and --at")
     if options.jobs < 1 or options.jobs > 1 and (options.hosts or options.keep or options.parts > 1):
@@ -194,8 +203,7 @@ def measure_job(options: argparse.Namespace, cluster: Cluster | None, at: int, n
         truth.step_s = LONGEST_STEP_S if options.shape == "training" else 0
         if options.part != 0:
             return summarise(synth)
-        first_peer = address.split(",")[0]  # which is never upset
-        with following(first_peer, job, truth.start, bool(options.keep)) as seen:
+        with following(options.read_from or address.split(",")[0], job, truth.start, bool(options.keep)) as seen:
             usage = measure_peers(options, cluster, truth.start) if cluster and number == 0 else None
             load = summarise(synth)
             for finished in map(summarise, early):
@@ -210,6 +218,9 @@ def measure_job(options: argparse.Namespace, cluster: Cluster | None, at: int, n
     figures["failures"] += load.pop("failures")
     if options.parts == 1 and figures["events_reported"] != load["events_recorded"]:
         figures["failures"].append("the reports do not hold exactly the events recorded")
+    if cluster and options.steps and number == 0:
+        logs = [Path(f"{peer.directory}.log").read_text() for peer in cluster.peers]
+        figures |= {step.pop("step"): step for step in steps(logs, truth.windows)}
     return {"start": truth.start} | (usage.figures() if usage else {}) | load | figures
 
 
@@ -228,7 +239,7 @@ def main() -> int:
         cluster = None
         if not options.cluster:
             directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="holdup-load-", dir=options.dir)))
-            up_options = ["--segment-bytes", options.segment_bytes]
+            up_options = ["--segment-bytes", options.segment_bytes, *["--log-level=debug"] * options.steps]
             credentials = make_credentials(directory / "credentials") if options.tls else None
             if credentials:
                 os.environ["HOLDUP_CREDENTIALS"] = str(credentials / "peer")
@@ -241,6 +252,9 @@ def main() -> int:
                 options.peer_binary.resolve(),
             )
             stack.enter_context(cluster)
+            if options.starve:
+                spared = stack.enter_context(starving(cluster, options.starve, options.starved, int(time.time())))
+                options.read_from = options.read_from or spared
         figures = measure(options, cluster)
     figures["shipper_ns_per_event"] = round(
         1e9 * figures["shipper_cores"] * figures["seconds"] / max(figures["events_recorded"], 1), 1

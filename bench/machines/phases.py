@@ -30,10 +30,10 @@ def acknowledgements(records: Records, windows: range) -> Json:
     }
 
 
-def steps(records: Records, windows: range) -> list[Json]:
+def steps(peer_logs: list[str], windows: range) -> list[Json]:
     """Of the peer that finished first."""
     firsts: dict[tuple[str, int], tuple[float, str]] = {}
-    for log in records.peer_logs:
+    for log in peer_logs:
         for window, outcome, after_s, rest in LINE.findall(log):
             if int(window) in windows and "committing" in rest:
                 key, line = (outcome, int(window)), (float(after_s), rest)
@@ -76,7 +76,7 @@ def phases(records: Records) -> Json:
     workers = [use_of(records, machine, windows) for machine in records.workers if machine in records.lines]
     return acknowledgements(records, windows) | {
         "windows": len(windows),
-        "steps": steps(records, windows),
+        "steps": steps(records.peer_logs, windows),
         "read_ms": spread((1000 * line["at"] - line["report"]["end_ms"] for line in reports), 0),
         "peers_use": [use_of(records, machine, windows) for machine in records.peers],
         "workers_mean_use": {name: round(mean(each[name] for each in workers), 1) for name in workers[0]},

@@ -152,6 +152,12 @@ class Peer:
     def reports(self, job: str, first: int = 0) -> list[Json]:
         return [json.loads(line) for line in self.report_lines(job, first)]
 
+    def leads_ledger(self) -> bool:
+        command = ["etcdctl", "--endpoints=unix://client:0", "--command-timeout=1s", "endpoint", "status", "-w=json"]
+        asked = subprocess.run(command, cwd=self.directory / "ledger", capture_output=True)
+        status = json.loads(asked.stdout)[0]["Status"] if asked.returncode == 0 else None
+        return bool(status and status.get("leader") == status["header"]["member_id"])
+
     def wait_ready(self, timeout_s: float = 60) -> None:
         wait_for(lambda: self.get("/readyz").status == 200, f"peer {self.address} to be ready", timeout_s)
 

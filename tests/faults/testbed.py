@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import contextlib
 import itertools
-import json
 import os
 import random
 import shutil
@@ -193,21 +192,7 @@ class Bed:
 
     def leader(self) -> int:
         """The peer whose ledger member leads."""
-
-        def leads(peer: Peer) -> bool:
-            command = [
-                "etcdctl",
-                "--endpoints=unix://client:0",
-                "--command-timeout=1s",
-                "endpoint",
-                "status",
-                "-w=json",
-            ]
-            asked = subprocess.run(command, cwd=peer.directory / "ledger", capture_output=True)
-            status = json.loads(asked.stdout)[0]["Status"] if asked.returncode == 0 else None
-            return bool(status and status.get("leader") == status["header"]["member_id"])
-
-        return wait_for(lambda: [n for n in self.present() if leads(self.peers[n])], "a leader", PATIENCE_S)[0]
+        return wait_for(lambda: [n for n in self.present() if self.peers[n].leads_ledger()], "a leader", PATIENCE_S)[0]
 
     def follower(self) -> int:
         return (self.leader() + 1) % len(FOUNDERS)
