@@ -48,7 +48,8 @@ CpuUse mean_use(const std::deque<CpuUse>& readings, std::size_t count) {
   CpuUse mean{.cores = readings.front().cores};
   count = std::min(count, readings.size());
   for (std::size_t i = 0; i < count; ++i) {
-    for (const auto part : {&CpuUse::busy, &CpuUse::own, &CpuUse::loop, &CpuUse::reports, &CpuUse::withheld})
+    for (const auto part :
+         {&CpuUse::busy, &CpuUse::own, &CpuUse::loop, &CpuUse::reports, &CpuUse::withheld, &CpuUse::stolen})
       mean.*part += readings[i].*part / static_cast<double>(count);
   }
   return mean;

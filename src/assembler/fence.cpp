@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/asking_order.hpp"
 #include "cluster/statements.hpp"
 #include "segment/envelope.hpp"
 
@@ -121,8 +122,9 @@ wire::Task<std::optional<Fenced>> fence(cluster::Context& context, cluster::Ref<
   std::set<wire::Address> holders = span->peers_of(stream, window);
   const cluster::ListSegments request{{}, stream, window, true, context.ledger().revision};
   wire::Address slowest;
-  const Replies replies =
-      co_await cluster::canvass<cluster::ListSegments>(context, holders, request, kFenceTimeout, decided, &slowest);
+  const auto is_spare = [&](const wire::Address& peer) { return cluster::is_spare(*span, stream, window, peer); };
+  const Replies replies = co_await cluster::canvass<cluster::ListSegments>(context, holders, request, kFenceTimeout,
+                                                                           decided, &slowest, is_spare);
   if (!decided(replies)) {
     std::erase_if(holders, [&](const wire::Address& peer) {
       const cluster::ListSegments::Reply* answer = answer_of(peer, replies, context.ledger());

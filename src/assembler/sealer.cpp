@@ -9,6 +9,7 @@
 #include "base/assert.hpp"
 #include "base/limits.hpp"
 #include "cluster/acceptance.hpp"
+#include "cluster/asking_order.hpp"
 #include "cluster/inability.hpp"
 #include "cluster/seats.hpp"
 #include "cluster/table_copy.hpp"
@@ -163,7 +164,11 @@ wire::Task<bool> Sealer::poll(Record record, cluster::Ref<wire::Span> span) {
   const auto enough = [&](const cluster::Replies<cluster::Poll>& replies) { return judge(replies).peers.empty(); };
   const cluster::Poll request{{}, record->stream, record->next, awaited_.grace_used};
   const auto holders = span->peers_of(record->stream, record->next);
-  const auto replies = co_await cluster::canvass<cluster::Poll>(context_, holders, request, kPollTimeout, enough);
+  const auto is_spare = [&](const wire::Address& peer) {
+    return cluster::is_spare(*span, record->stream, record->next, peer);
+  };
+  const auto replies =
+      co_await cluster::canvass<cluster::Poll>(context_, holders, request, kPollTimeout, enough, nullptr, is_spare);
   awaited_ = judge(replies);
   co_return is_current(record) && awaited_.empty();
 }

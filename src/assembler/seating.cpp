@@ -60,8 +60,8 @@ std::vector<wire::HolderSet> Seating::finish(std::vector<Set> sets, const Rank& 
   return table;
 }
 
-std::vector<wire::HolderSet> Seating::rotation() const {
-  if (!redundancy_.has_zones() && redundancy_.tolerate() == 1) return {};
+std::vector<wire::HolderSet> Seating::rotation(const std::set<wire::Address>& slow) const {
+  if (!redundancy_.has_zones() && redundancy_.tolerate() == 1 && slow.empty()) return {};
   std::vector<Set> sets;
   sets.reserve(fit_.size());
   for (const wire::Address& peer : fit_) sets.push_back({peer});
@@ -70,6 +70,17 @@ std::vector<wire::HolderSet> Seating::rotation() const {
     const std::size_t place = std::ranges::find(fit_, peer) - fit_.begin();
     return (place + 2 * n - set - n / redundancy_.copies()) % n;
   };
+  if (slow.empty()) return finish(std::move(sets), distance);
+  // Each set comes twice, so that those who move up take turns at being first, and the slow at making a quorum.
+  fill(sets, fit_, distance);
+  for (std::size_t i = 0; i < fit_.size(); ++i) {
+    const auto is_quick = [&](const wire::Address& peer) { return !slow.contains(peer); };
+    std::ranges::stable_partition(sets[i], is_quick);
+    Set& twin = sets.emplace_back(Set(sets[i]));
+    if (std::ranges::all_of(twin, is_quick)) continue;
+    std::ranges::reverse(twin);
+    std::ranges::stable_partition(twin, is_quick);
+  }
   return finish(std::move(sets), distance);
 }
 

@@ -22,40 +22,43 @@ Nanos cpu_time_of(int pid) {
   return pid != 0 && clock_getcpuclockid(pid, &clock) == 0 ? cpu_time(clock) : 0;
 }
 
+}  // namespace
+
+Nanos CpuMeter::thread_time() { return cpu_time(CLOCK_THREAD_CPUTIME_ID); }
+
 // Programs of low priority leave nothing spare, as they make way only for others of their own session or control group.
-std::map<int, Nanos> read_spare_times(const std::filesystem::path& root) {
+std::map<int, CpuMeter::Core> CpuMeter::read_cores() const {
   cpu_set_t allowed;
   sched_getaffinity(getpid(), sizeof allowed, &allowed);
   const Nanos tick = kSecond / sysconf(_SC_CLK_TCK);
-  std::map<int, Nanos> spare;
-  std::ifstream file(root / "proc/stat");
+  std::map<int, Core> cores;
+  std::ifstream file(root_ / "proc/stat");
   std::string line;
   std::getline(file, line);  // the sum over all cores
   while (std::getline(file, line) && line.starts_with("cpu")) {
     int core = 0;
-    Nanos user = 0, nice = 0, system = 0, idle = 0, awaiting_disk = 0;
-    std::istringstream(line.substr(3)) >> core >> user >> nice >> system >> idle >> awaiting_disk;
-    spare[core] = (idle + awaiting_disk) * tick;
+    Nanos user = 0, nice = 0, system = 0, idle = 0, awaiting_disk = 0, irq = 0, soft_irq = 0, stolen = 0;
+    std::istringstream(line.substr(3)) >> core >> user >> nice >> system >> idle >> awaiting_disk >> irq >> soft_irq >>
+        stolen;
+    cores[core] = {(idle + awaiting_disk) * tick, stolen * tick};
   }
   const auto is_allowed = [&](const auto& core) { return CPU_ISSET(core.first, &allowed); };
   // LXCFS lists only a container's cores, and numbers them from 0, while the mask keeps the host's numbers.
-  const bool is_renumbered = !spare.empty() && spare.rbegin()->first + 1 == std::ssize(spare) &&
-                             std::ranges::count_if(spare, is_allowed) < CPU_COUNT(&allowed);
+  const bool is_renumbered = !cores.empty() && cores.rbegin()->first + 1 == std::ssize(cores) &&
+                             std::ranges::count_if(cores, is_allowed) < CPU_COUNT(&allowed);
   std::erase_if(
-      spare, [&](const auto& core) { return is_renumbered ? core.first >= CPU_COUNT(&allowed) : !is_allowed(core); });
-  return spare;
+      cores, [&](const auto& core) { return is_renumbered ? core.first >= CPU_COUNT(&allowed) : !is_allowed(core); });
+  return cores;
 }
-
-}  // namespace
 
 CpuUse CpuMeter::read(Nanos now, int member) {
   const CgroupLimits limits = read_cgroup_limits(root_);
   const Times times{.at = now,
                     .process = cpu_time(CLOCK_PROCESS_CPUTIME_ID),
-                    .loop = cpu_time(CLOCK_THREAD_CPUTIME_ID),
+                    .loop = thread_time(),
                     .member = cpu_time_of(member),
                     .group = limits.cpu_used,
-                    .spare = read_spare_times(root_),
+                    .cores = read_cores(),
                     .weights = read_cpu_weights(root_)};
   const std::optional<Times> before = std::exchange(last_, times);
   if (!before || now <= before->at) return {};
@@ -63,12 +66,14 @@ CpuUse CpuMeter::read(Nanos now, int member) {
   const auto rate = [&](Nanos from, Nanos to) {
     return static_cast<double>(std::max<Nanos>(to - from, 0)) / static_cast<double>(now - before->at);
   };
-  double cores = 0, spare = 0;
-  for (const auto& [core, time] : times.spare) {
-    if (!before->spare.contains(core)) continue;
+  double cores = 0, spare = 0, stolen = 0;
+  for (const auto& [number, core] : times.cores) {
+    if (!before->cores.contains(number)) continue;
     cores += 1;
-    spare += rate(before->spare.at(core), time);
+    spare += rate(before->cores.at(number).spare, core.spare);
+    stolen += rate(before->cores.at(number).stolen, core.stolen);
   }
+  const double stolen_part = cores == 0 ? 0 : stolen / cores;
   const double own = rate(before->process, times.process) + rate(before->member, times.member);
   // A group can have what its siblings leave, or else what its weight secures.
   double obtainable = cores, used_above = cores - spare;
@@ -86,7 +91,8 @@ CpuUse CpuMeter::read(Nanos now, int member) {
           .busy = std::min(std::max(cores - spare, own), cores),
           .own = own,
           .loop = rate(before->loop, times.loop),
-          .withheld = std::max(cores - obtainable, 0.0)};
+          .withheld = std::max(cores - obtainable, 0.0),
+          .stolen = stolen_part * cores};
 }
 
 }  // namespace holdup

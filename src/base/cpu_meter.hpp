@@ -18,12 +18,20 @@ class CpuMeter {
   // The use since the last call, so the first has none. `member` is the process id of the ledger's member, or 0.
   CpuUse read(Nanos now, int member);
 
+  // For how long the calling thread has run.
+  static Nanos thread_time();
+
  private:
+  struct Core {
+    Nanos spare = 0, stolen = 0;
+  };
   struct Times {
     Nanos at = 0, process = 0, loop = 0, member = 0, group = 0;
-    std::map<int, Nanos> spare;  // of each core that the process may run on
+    std::map<int, Core> cores;  // that the process may run on
     std::vector<CpuWeight> weights;
   };
+
+  std::map<int, Core> read_cores() const;
 
   std::filesystem::path root_;
   std::optional<Times> last_;

@@ -12,7 +12,8 @@ struct CpuUse {
   double loop = 0;      // by its event loop, which can have only one
   double reports = 0;   // that it published in a second meanwhile
   double withheld = 0;  // of its cores, those that other control groups take, and that its weight cannot win back
-  MSGPACK_DEFINE(cores, busy, own, loop, reports, withheld)
+  double stolen = 0;    // of those that are busy, by a hypervisor
+  MSGPACK_DEFINE(cores, busy, own, loop, reports, withheld, stolen)
 };
 
 }  // namespace holdup

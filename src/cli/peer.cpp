@@ -157,6 +157,7 @@ bool run_boot(const Options& options, const MemoryBudget& memory) {
                    .early_answers = options.early_answers,
                    .on_present = std::bind_front(&api::Present::add, present),
                    .measure_cpu = [&] { return meter.read(runtime.loop().now(), ledger->status().pid); },
+                   .loop_time = &CpuMeter::thread_time,
                    .cell = options.cell,
                    .cell_seeds = options.cell_seeds},
                   runtime.loop(), runtime.network(), router, *ledger, segments, reports);

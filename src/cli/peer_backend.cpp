@@ -80,6 +80,7 @@ wire::Task<> PeerBackend::refresh_status() {
         status.peers.push_back({.address = member, .ledger_member = true, .silent_for = peer::kDeadAfter});
     }
     ledger_.set_peers(std::move(addresses));
+    ledger_.set_starved(node_.starved_peers());
     add_refusals(status);
     {
       const std::lock_guard lock(mutex_);

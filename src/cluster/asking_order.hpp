@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "cluster/context.hpp"
 
 namespace holdup::cluster {
@@ -8,6 +10,13 @@ namespace holdup::cluster {
 inline bool is_split(const Context& context, const SliceManifest& slice) {
   const auto span = context.ledger().span_of(window_of(slice.slice));
   return span && span->shards(slice.stream) > 1;
+}
+
+// Whether sources send the peer nothing of the window while its other holders keep up.
+inline bool is_spare(const wire::Span& span, StreamId stream, WindowId window, const wire::Address& peer) {
+  return std::ranges::all_of(span.parts_of(stream, window), [&](const wire::Span::Part& part) {
+    return std::ranges::find(part.holders, peer, &wire::Seat::peer) - part.holders.begin() >= span.quorum();
+  });
 }
 
 // A slice's holders, in the order in which its questions go to them. While the first is away or full, sources send to

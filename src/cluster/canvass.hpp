@@ -13,12 +13,13 @@ using Replies = std::map<wire::Address, typename Request::Reply>;
 
 // Puts one request to several peers, and returns the replies that came. It waits for all of them, or for `timeout`;
 // but once they are `enough`, it waits only a moment more for a slow peer, and not at all for an unresponsive one. A
-// quick peer gets longer, since what it holds would otherwise look lost, and be copied. `slowest` is set to
-// the peer that it waited for longest.
+// quick peer gets longer, since what it holds would otherwise look lost, and be copied. A slow peer gets no moment
+// either if it `is_spare`, and so likely to hold nothing. `slowest` is set to the peer that it waited for longest.
 template <class Request>
 wire::Task<Replies<Request>> canvass(Context& context, std::set<wire::Address> peers, Request request, Nanos timeout,
                                      std::function<bool(const Replies<Request>&)> enough,
-                                     wire::Address* slowest = nullptr) {
+                                     wire::Address* slowest = nullptr,
+                                     std::function<bool(const wire::Address&)> is_spare = {}) {
   static constexpr Nanos kMoment = 50 * kMillisecond;
   struct Tally {
     std::set<wire::Address> awaited;
@@ -43,8 +44,8 @@ wire::Task<Replies<Request>> canvass(Context& context, std::set<wire::Address> p
       if (!enough_at) enough_at = context.loop.now();
       const Nanos waited = context.loop.now() - *enough_at;
       const auto worth_awaiting = [&](const wire::Address& peer) {
-        return context.roll.responsive(peer) &&
-               waited < (context.roll.quick(peer) ? context.roll.overdue_after() : kMoment);
+        if (context.roll.quick(peer)) return waited < context.roll.overdue_after();
+        return context.roll.responsive(peer) && waited < kMoment && !(is_spare && is_spare(peer));
       };
       const auto laggard = std::ranges::find_if(tally.awaited, worth_awaiting);
       if (laggard == tally.awaited.end()) break;

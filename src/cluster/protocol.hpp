@@ -93,6 +93,9 @@ struct Health {
   bool refuses_jobs = false;                 // it has a list of jobs that the cluster has no room for
   std::set<StreamId> harmed;                 // of the jobs with a backlog whose present it has seen, those that look so
   std::string warning;                       // as in peer::PeerState
+  // The most of its time that it has lately been kept from running, over some seconds. Its own work does not count.
+  std::optional<double> time_lost;
+  bool gives_way = false;  // it loses so much more than other peers that they should take its work, and they have room
 
   // If not, its copies do not count. It still lists them, from memory.
   bool disk_works() const { return accepting && !cannot_mend && !hung_disk && !fails_probe; }
@@ -100,7 +103,7 @@ struct Health {
                  most_stalled, decoding_wait, why_not_ready, disk_full, regained, shed_spares, compared, pin_trouble,
                  no_room_for, room_bytes, live_bytes, short_of_room, strains, votes, cut_off, refiled, hung_disk,
                  turn_length, reconciled, forked, cannot_mend, fails_probe, unread_logs, lacks_reports_of, awaits_pins,
-                 cpu, events, refuses_jobs, harmed, warning)
+                 cpu, events, refuses_jobs, harmed, warning, time_lost, gives_way)
 };
 
 // One window's analysis.

@@ -1,5 +1,7 @@
 #include "cluster/roll.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/median.hpp"
@@ -24,6 +26,11 @@ constexpr std::size_t kMostHeldUp = 1;
 constexpr double kMostStalled = 0.5;
 constexpr double kStarvedFactor = 4;  // times less of the time to run in
 constexpr Nanos kLongestDecodingWait = 700 * kMillisecond;
+
+// A report takes dozens of steps in a row, so a peer that loses this much of its time already holds each one up.
+constexpr double kMostTimeLost = 0.15;
+constexpr double kTimeLostFactor = 2;  // times that of the peers that take its work
+constexpr double kMovablePart = 0.5;   // of what it does now
 
 // A CPU quota stops a process for most of every 100 ms. Pings can fall into step with that and miss it; a timer cannot.
 constexpr Nanos kStallProbe = wire::kTickLength;
@@ -104,7 +111,7 @@ Nanos Roll::stalled_for() const { return stalled_for_ + std::max<Nanos>(loop_.no
 
 wire::Task<> Roll::measure_stalls() {
   for (;;) {
-    const Nanos slept_at = loop_.now();
+    const Nanos slept_at = loop_.now(), worked_before = worked_for_();
     const Nanos planned = kStallProbe - slept_at % kStallProbe;
     probe_due_at_ = slept_at + planned;
     co_await wire::sleep(loop_, planned);
@@ -114,7 +121,22 @@ wire::Task<> Roll::measure_stalls() {
     const auto slept = static_cast<double>(std::clamp(loop_.now() - slept_at, planned, kStallMemory / 3));
     own_.stalled += (slept - static_cast<double>(planned) - own_.stalled * slept) / kStallMemory;
     own_.most_stalled = std::max(own_.stalled, own_.most_stalled * (1 - slept / kSymptomMemory));
+    const Nanos kept_from_running = loop_.now() - probe_due_at_ - (worked_for_() - worked_before);
+    time_lost_.add(static_cast<Nanos>(slept), kept_from_running, own_.cpu);
+    review_giving_way();
   }
+}
+
+// Only a present loss begins it, or all would give way to a peer that has started since they were starved.
+void Roll::review_giving_way() {
+  own_.time_lost = time_lost_.most();
+  const auto is_too_much = [this](double lost) { return lost > kMostTimeLost && have_room_for(lost); };
+  const bool is_behind = own_.time_lost > kMostTimeLost && (fell_behind_ || is_too_much(time_lost_.present()));
+  if (std::exchange(fell_behind_, is_behind) != is_behind) {
+    is_behind ? spdlog::info("this peer loses much of its CPU time, and leaves its work to peers that have room")
+              : spdlog::info("this peer has its CPU time again");
+  }
+  own_.gives_way = fell_behind_ && is_too_much(*own_.time_lost);
 }
 
 void Roll::watch_new_peers() {
@@ -309,21 +331,56 @@ bool Roll::slow_link(const wire::Address& peer) const {
          (held_up(link) > kMostHeldUp && stands_out(held_up(link), of_others(held_up)));
 }
 
-// It is compared only with peers that could take its work.
-bool Roll::slow_machine(const wire::Address& peer) const {
-  const auto of_others = [&](auto Health::*measure) {
-    return usual(peer, [&](const wire::Address& other) {
-      const Health& theirs = *health(other);
-      return responsive(other) && theirs.following && !slow_link(other) ? std::optional(theirs.*measure) : std::nullopt;
-    });
-  };
-  const Health& its = *health(peer);
+bool Roll::could_take_work(const wire::Address& peer) const {
+  return responsive(peer) && health(peer)->following && !slow_link(peer);
+}
+
+template <class Measure>
+std::optional<double> Roll::usual_beside(const wire::Address& peer, Measure Health::*measure) const {
+  return usual(peer, [&](const wire::Address& other) {
+    return could_take_work(other) ? std::optional(*health(other).*measure) : std::nullopt;
+  });
+}
+
+// Whether the peers that lose far less time have the CPU for the work of all that lose too much.
+bool Roll::have_room_for(double time_lost) const {
+  double spare_cores = 0, spare_loops = 0;
+  for (const auto& [peer, record] : mirror_.state().peers) {
+    if (record->duty == Duty::removed || !could_take_work(peer) || !health(peer)->time_lost) continue;
+    const Health& its = *health(peer);
+    const bool copes = !its.cut_off && !its.slow_disk && its.disk_works() && its.decoding_wait <= kLongestDecodingWait;
+    if (copes && time_lost > kTimeLostFactor * *its.time_lost) {
+      spare_cores += its.cpu.cores - its.cpu.busy;
+      spare_loops += 1 - its.cpu.loop;
+    } else if (its.time_lost > kMostTimeLost) {
+      spare_cores -= kMovablePart * its.cpu.own;
+      spare_loops -= kMovablePart * its.cpu.loop;
+    }
+  }
+  return spare_cores > 0 && spare_loops > 0;
+}
+
+bool Roll::starved(const wire::Address& peer) const {
+  const std::optional<Health>& its = health(peer);
+  if (!its) return false;
+  if (its->gives_way) return true;
+  if (its->stalled <= kMostStalled) return false;
   // Under a quota all are stalled for much of the time, and then only what is left of it tells them apart.
-  const std::optional<double> stalled = of_others(&Health::most_stalled);
-  const bool starved =
-      stands_out(its.stalled, stalled) || (stalled && 1 - *stalled > kStarvedFactor * (1 - its.stalled));
-  return (its.stalled > kMostStalled && starved) ||
-         (its.decoding_wait > kLongestDecodingWait && stands_out(its.decoding_wait, of_others(&Health::decoding_wait)));
+  const std::optional<double> stalled = usual_beside(peer, &Health::most_stalled);
+  return stands_out(its->stalled, stalled) || (stalled && 1 - *stalled > kStarvedFactor * (1 - its->stalled));
+}
+
+std::set<wire::Address> Roll::starved_peers() const {
+  std::set<wire::Address> result;
+  for (const auto& [peer, record] : mirror_.state().peers) {
+    if (starved(peer)) result.insert(peer);
+  }
+  return result;
+}
+
+bool Roll::slow_to_decode(const wire::Address& peer) const {
+  const Nanos wait = health(peer)->decoding_wait;
+  return wait > kLongestDecodingWait && stands_out(wait, usual_beside(peer, &Health::decoding_wait));
 }
 
 // The others cannot see this for themselves, as their own calls to this peer are answered.
@@ -340,7 +397,7 @@ bool Roll::is_cut_off() const {
 }
 
 bool Roll::near(const wire::Address& peer) const {
-  return responsive(peer) && !health(peer)->cut_off && !slow_link(peer) && !slow_machine(peer);
+  return responsive(peer) && !health(peer)->cut_off && !slow_link(peer) && !starved(peer) && !slow_to_decode(peer);
 }
 
 std::vector<wire::Address> Roll::responsive_peers() const {
@@ -365,7 +422,11 @@ std::size_t Roll::rank(std::uint64_t turn) const {
     if (record->duty != Duty::removed) line.push_back(peer);
   }
   const auto able = [this](const wire::Address& peer) { return this->able(peer); };
-  if (std::ranges::count(line, self_) == 0 || !able(self_)) return std::ranges::count_if(line, able) + 1;
+  if (std::ranges::count(line, self_) == 0 || !able(self_)) {
+    const std::size_t others = std::ranges::count_if(line, able);
+    // One that stood in for the only peer that has time would take that from the segments, which only it can store.
+    return others + (others == 1 && own_.gives_way ? 2 : 1);
+  }
   std::ranges::rotate(line, line.begin() + static_cast<std::ptrdiff_t>(turn % line.size()));
   return std::count_if(line.begin(), std::ranges::find(line, self_), able);
 }

@@ -7,6 +7,7 @@
 
 #include "cluster/mirror.hpp"
 #include "cluster/protocol.hpp"
+#include "cluster/time_lost.hpp"
 #include "wire/offset_estimator.hpp"
 #include "wire/rpc.hpp"
 
@@ -40,6 +41,8 @@ class Roll {
 
   // For how long this peer's loop has been kept from running, in all.
   Nanos stalled_for() const;
+  // Gives it a clock of the time for which the loop has run, by which it tells a busy loop from a starved one.
+  void time_work_by(std::function<Nanos()> worked_for) { worked_for_ = std::move(worked_for); }
 
   // What a peer last said, unless it has failed a call or been silent for seconds. It does not survive a co_await.
   const std::optional<Health>& health(const wire::Address& peer) const;
@@ -69,6 +72,9 @@ class Roll {
   // most others. It is compared with the worst that they have lately been, since work that is moved from a busy peer is
   // done twice.
   bool near(const wire::Address& peer) const;
+  // Those that are slow for want of CPU. Any number may be, if the others lose far less of their time and have the room
+  // for their work.
+  std::set<wire::Address> starved_peers() const;
   // Whether it is near, and its disk keeps up.
   bool quick(const wire::Address& peer) const { return near(peer) && !health(peer)->slow_disk; }
   // Whether it is near, and follows the ledger.
@@ -120,13 +126,20 @@ class Roll {
   wire::Task<> watch(wire::Address peer);
   wire::Task<Ping::Reply> answer(Ping request);
   wire::Task<> measure_stalls();
+  void review_giving_way();
   Nanos awake_for() const { return loop_.now() - stalled_for(); }
   // The upper median of a measure over the live peers but one; nothing if there are none. `measure` may pass one over.
   template <class Measure>
   std::optional<double> usual(const wire::Address& except, Measure measure) const;
   bool is_cut_off() const;
   bool slow_link(const wire::Address& peer) const;
-  bool slow_machine(const wire::Address& peer) const;
+  bool could_take_work(const wire::Address& peer) const;
+  // As `usual`, over the other peers that could take this one's work.
+  template <class Measure>
+  std::optional<double> usual_beside(const wire::Address& peer, Measure Health::*measure) const;
+  bool have_room_for(double time_lost) const;
+  bool starved(const wire::Address& peer) const;
+  bool slow_to_decode(const wire::Address& peer) const;
   std::optional<Time> time_by_hearsay() const;
   std::optional<wire::OffsetEstimator::Estimate> offset_from_own_clock(const wire::Address& peer) const;
 
@@ -137,6 +150,9 @@ class Roll {
   std::optional<Health> always_own_;
   Health& own_ = *always_own_;
   Nanos stalled_for_ = 0, probe_due_at_ = 0;
+  std::function<Nanos()> worked_for_ = [] { return Nanos{0}; };
+  TimeLost time_lost_;
+  bool fell_behind_ = false;   // the others, by its `time_lost`, and that has not yet faded
   Nanos out_of_touch_at_ = 0;  // with the ledger, when it last was
   Nanos pinged_at_ = 0;
   std::map<wire::Address, Caller> callers_;

@@ -97,6 +97,7 @@ class RoutingService final : public Service {
   }
 
   void set_peers(std::vector<wire::Address> peers) override { supervisor_.gossip().set_peers(std::move(peers)); }
+  void set_starved(std::set<wire::Address> peers) override { supervisor_.set_starved(std::move(peers)); }
   void stand_down() override { supervisor_.stand_down(); }
 
   wire::Task<> check_heir(wire::Address peer) override {

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <set>
 
 #include "ledger/ledger.hpp"
 #include "wire/credentials.hpp"
@@ -45,6 +46,8 @@ class Service : public Ledger {
   virtual ServiceStatus status() const = 0;
   // Names the cluster's peers. The members tell them the roster, so that one that lost its disk needs no founder.
   virtual void set_peers(std::vector<wire::Address> peers) = 0;
+  // Names the peers that are short of CPU, whose members should not lead.
+  virtual void set_starved(std::set<wire::Address> peers) = 0;
   // Stops this peer's member for this boot, as another process has its address and each would eject the other's.
   virtual void stand_down() = 0;
   // Throws Error, saying why, unless that peer could run a member now.

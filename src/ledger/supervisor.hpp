@@ -28,6 +28,7 @@ class Supervisor {
 
   ServiceStatus status() const;
   void stand_down() { stood_down_ = true; }
+  void set_starved(std::set<wire::Address> peers) { starved_ = std::move(peers); }
   const Roster& roster() const { return gossip_.roster(); }
   LedgerId home() const { return gossip_.home(); }
   Gossip& gossip() { return gossip_; }
@@ -112,6 +113,7 @@ class Supervisor {
   std::optional<Nanos> awaiting_learner_since_;
   std::optional<Nanos> shutting_out_since_;
   bool leader_ = false;
+  std::set<wire::Address> starved_;
   bool connections_limited_ = false;  // of `process_`
   bool restoring_ = member_->is_marked_restored();
   bool has_found_ledger_ = false;

@@ -134,12 +134,15 @@ wire::Task<> Supervisor::defragment(bool urgent) {
   resting_until_ = 0;
 }
 
-// A leader on a slow disk holds up every commit, yet keeps its place as long as its heartbeats get out.
+// A leader that has a slow disk or is short of CPU holds up every commit, yet keeps its place as long as its heartbeats
+// get out.
 wire::Task<> Supervisor::hand_over_if_sluggish() {
   const Pace& pace = frontend_.pace();
-  if (!leader_ || !links_.spare() || !pace.sluggish() || pace.inherited() || loop_.now() < next_handover_at_) co_return;
+  const bool is_slow = (pace.sluggish() && !pace.inherited()) || starved_.contains(options_.self);
+  if (!leader_ || !links_.spare() || !is_slow || loop_.now() < next_handover_at_) co_return;
   std::vector<wire::Address> heirs = fellow_voters();
-  std::erase_if(heirs, [this](const wire::Address& member) { return links_.lags(member); });
+  std::erase_if(heirs,
+                [this](const wire::Address& member) { return links_.lags(member) || starved_.contains(member); });
   const Gossip::Sighting sighting = co_await gossip_.probe(heirs);
   if (sighting.in_quorum) co_await hand_over(*sighting.in_quorum, kRequestTimeout);
 }

@@ -82,6 +82,7 @@ struct Node::Impl {
         steward(context, options.fleet_above),
         membership(context, options.zone, options.tolerate) {
     if (options.least_shed_weight) context.least_shed_weight = *options.least_shed_weight;
+    if (options.loop_time) context.roll.time_work_by(options.loop_time);
     context.mirror.on_change([this] { was_enrolled |= enrolled(); });
     replication::serve_windows(context, segments);
     scope.spawn(review());
@@ -302,6 +303,8 @@ wire::Task<> Node::wait_for_ledger(Nanos timeout) {
   const Nanos deadline = context.loop.now() + timeout;
   while (!context.mirror.fresh() && context.loop.now() < deadline) co_await context.mirror.changed(kReviewEvery);
 }
+
+std::set<wire::Address> Node::starved_peers() const { return impl_->context.roll.starved_peers(); }
 
 bool Node::is_displaced() const { return impl_->context.mirror.fresh() && impl_->displaced(); }
 

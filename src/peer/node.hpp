@@ -47,7 +47,8 @@ class Node {
     std::optional<std::uint64_t> least_shed_weight;  // in place of cluster::kLeastShedWeight
     std::function<CpuUse()> measure_cpu;             // these two as in assembler::AdmissionControl
     std::size_t assured_jobs = kFleetAbove;
-    cluster::CellNumber cell = 0;  // these two as in cells::Membership
+    std::function<Nanos()> loop_time;  // for which the loop's thread has run
+    cluster::CellNumber cell = 0;      // these two as in cells::Membership
     std::vector<wire::Address> cell_seeds;
   };
 
@@ -59,6 +60,8 @@ class Node {
   Status status(bool with_jobs = true);
   // Whether the ledger has a later boot at this peer's address.
   bool is_displaced() const;
+  // As cluster::Roll judges them.
+  std::set<wire::Address> starved_peers() const;
   // Returns once it hears from the ledger, or after `timeout`.
   wire::Task<> wait_for_ledger(Nanos timeout);
   // A node that is never told takes there to be no pins.

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <array>
+#include <numeric>
 #include <span>
+#include <utility>
 
 #include "base/limits.hpp"
 
@@ -16,12 +18,14 @@ const Split* split_of(const Span& span, StreamId stream) {
   return found == span.splits.end() ? nullptr : &found->second;
 }
 
+std::size_t turns_of(const Span& span) { return span.rotation.empty() ? span.seats.size() : span.rotation.size(); }
+
 // The result may refer to `implied`. Its stride keeps a peer's bursts apart.
 std::span<const std::uint16_t> set_of(const Span& span, StreamId stream, SliceId slice, Shard shard,
                                       ImpliedSet& implied) {
   if (const Split* split = split_of(span, stream)) return split->shards.at(shard);
   if (const auto group = span.group_of(stream)) return span.groups[*group];
-  const std::size_t n = span.rotation.empty() ? span.seats.size() : span.rotation.size();
+  const std::size_t n = turns_of(span);
   const std::size_t turn = (stream % n + static_cast<std::size_t>(slice)) % n;
   if (!span.rotation.empty()) return span.rotation[turn];
   const auto place = [&](std::size_t offset) { return static_cast<std::uint16_t>((turn + offset) % n); };
@@ -114,7 +118,11 @@ bool Span::places_alike(const Span& other, StreamId stream) const {
   if (seats != other.seats || group_of(stream) != other.group_of(stream)) return false;
   if (const auto group = group_of(stream)) return groups[*group] == other.groups[*group];
   const Split *own = split_of(*this, stream), *others = split_of(other, stream);
-  return own == nullptr || others == nullptr ? own == others && rotation == other.rotation : *own == *others;
+  if (own != nullptr || others != nullptr) return own != nullptr && others != nullptr && *own == *others;
+  for (SliceId slice = 0; std::cmp_less(slice, std::lcm(turns_of(*this), turns_of(other))); ++slice) {
+    if (!std::ranges::is_permutation(holders(stream, slice), other.holders(stream, slice))) return false;
+  }
+  return true;
 }
 
 }  // namespace holdup::wire

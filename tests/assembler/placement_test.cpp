@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "assembler/splitting.hpp"
+#include "cluster/asking_order.hpp"
 
 namespace holdup::assembler {
 namespace {
@@ -73,6 +74,29 @@ TEST_F(Placement, NoZoneHasAQuorumOfAnySetEvenWhileAnotherIsDown) {
       }
     }
   }
+}
+
+TEST_F(Placement, ASlowPeerIsSentNothingButStaysAHolder) {
+  for (const char* zones : {"---", "-----", "------", "abc", "aabbcc"}) {
+    enrol(zones);
+    const wire::Span usual = span_of(without("nobody"));
+    wire::Span span = usual;
+    span.rotation = without("nobody").rotation({all[1]});
+    ASSERT_TRUE(span.is_valid()) << zones;
+    EXPECT_TRUE(cluster::is_spare(span, 1, 1, all[1])) << zones;
+    EXPECT_FALSE(cluster::is_spare(usual, 1, 1, all[1])) << zones;
+    EXPECT_TRUE(span.places_alike(usual, 1)) << zones;
+  }
+}
+
+TEST_F(Placement, TwoSlowPeersOfThreeShareTheSecondCopies) {
+  enrol("---");
+  std::map<int, int> seconds;
+  for (const wire::HolderSet& set : without("nobody").rotation({all[0], all[1]})) {
+    EXPECT_EQ(set[0], 2);
+    ++seconds[set[1]];
+  }
+  EXPECT_EQ(seconds[0], seconds[1]);
 }
 
 TEST_F(Placement, OneZoneAloneGetsNoSpanUntilTheOthersAreGivenUp) {

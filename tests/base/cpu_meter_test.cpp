@@ -40,6 +40,14 @@ TEST_F(CpuMeters, CountOnlyTheCoresThatTheProcessMayRunOn) {
   EXPECT_DOUBLE_EQ(use.busy, 0.7);
 }
 
+TEST_F(CpuMeters, CountWhatAHypervisorTakes) {
+  const std::string name = "cpu  0 0 0 0 0\ncpu" + std::to_string(core);
+  write("proc/stat", name + " 0 0 0 0 0 0 0 0");
+  meter.read(0, 0);
+  write("proc/stat", name + " 0 0 0 0 0 7 7 " + std::to_string(45 * sysconf(_SC_CLK_TCK)));
+  EXPECT_DOUBLE_EQ(meter.read(100 * kSecond, 0).stolen, 0.45);
+}
+
 TEST_F(CpuMeters, CountAllThatShareAQuota) {
   write("proc/self/cgroup", "0::/");
   write("proc/self/mountinfo", "30 23 0:26 / /sys/fs/cgroup rw shared:4 - cgroup2 cgroup2 rw");

@@ -81,6 +81,10 @@ void Peer::set_peers(std::vector<wire::Address> peers) {
   runtime_.loop().post([this, peers = std::move(peers)] { service_->set_peers(peers); });
 }
 
+void Peer::set_starved(std::set<wire::Address> peers) {
+  runtime_.loop().post([this, peers = std::move(peers)] { service_->set_starved(peers); });
+}
+
 void Peer::stand_down() {
   runtime_.loop().post([this] { service_->stand_down(); });
 }

@@ -32,6 +32,7 @@ class Peer {
   void replace_member(const wire::Address& leaving, const wire::Address& joining);
   void change_members(const std::vector<wire::Address>& leaving, const std::vector<wire::Address>& joining);
   void set_peers(std::vector<wire::Address> peers);
+  void set_starved(std::set<wire::Address> peers);
   void stand_down();
   void give_up_member(const wire::Address& lost);
   // It fails every request to promote a learner from now on.

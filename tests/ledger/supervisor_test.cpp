@@ -403,6 +403,14 @@ TEST_F(Supervision, ASlowLeaderStepsDown) {
   expect_nothing_lost({0, 1, 2});
 }
 
+TEST_F(Supervision, AStarvedPeersMemberHandsOverToOneThatIsNot) {
+  const int starved = cluster.leader();
+  for (const int peer : {0, 1, 2})
+    cluster[peer].set_starved({cluster.address(starved), cluster.address((starved + 1) % 3)});
+  EXPECT_TRUE(eventually([&] { return cluster[(starved + 2) % 3].status().leader; }));
+  expect_nothing_lost({0, 1, 2});
+}
+
 bool is_stopped(int pid) {
   const std::string status(
       (std::istreambuf_iterator<char>(std::ifstream("/proc/" + std::to_string(pid) + "/status").rdbuf())), {});

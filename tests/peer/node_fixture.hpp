@@ -37,7 +37,9 @@ class NodeFixture : public testing::Test {
                 .tolerate = test.tolerate,
                 .split = test.split,
                 .early_answers = test.early_answers,
-                .fleet_above = test.fleet_above},
+                .fleet_above = test.fleet_above,
+                .measure_cpu = test.measure_cpu,
+                .loop_time = test.loop_time},
                loop, network, router, ledger, segments, reports) {}
     ~Peer() { loop.stop(); }
 
@@ -108,6 +110,8 @@ class NodeFixture : public testing::Test {
   assembler::SplitRule split;                   // likewise
   bool early_answers = true;                    // likewise
   std::size_t fleet_above = Node::kFleetAbove;  // likewise
+  std::function<CpuUse()> measure_cpu;          // likewise
+  std::function<Nanos()> loop_time;             // likewise
   sim::World world{1};
   sim::Fabric fabric{world};
   sim::LedgerServer server, other_server;
