@@ -90,7 +90,7 @@ void finish(RollCall& call) {
   const bool may_run = !call.showings.empty() || call.before.has_sources();
   call.result.reported = !call.fenced.segments.empty() || (lists_any && may_run) || !call.missed.empty() ||
                          !call.result.expired.empty() || any_running || (!call.lost.empty() && was_mourned) ||
-                         call.manager_speaks;
+                         call.manager_speaks || call.is_amended;
   tidy_table(call);
   call.result.over = !call.result.table.has_sources() && !call.manager_speaks &&
                      !(call.current().has_lost_lives() && empty < kLeaseWindows);

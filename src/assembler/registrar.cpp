@@ -63,8 +63,9 @@ std::optional<store::Published> latest_report(const cluster::Replies<cluster::Re
 
 bool is_running(const cluster::Job* job) { return job != nullptr && job->record->last == cluster::JobRecord::kOpen; }
 
-// A launcher's word opens no job. A manager's needs a report, to begin a page or to end one.
+// A launcher's first word opens no job. An amendment or a manager's word needs a report, to begin a page or to end one.
 bool opens_job(const wire::Statement& statement, const cluster::Job* job) {
+  if (statement.amends()) return job != nullptr;
   if (statement.kind != wire::Statement::Kind::status) return statement.is_own();
   return job != nullptr || statement.status == wire::JobStatus::down;
 }

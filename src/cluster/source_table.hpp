@@ -107,7 +107,8 @@ struct Run {
   std::map<WorkerId, Nanos> left_unvouched;
   Fate fate = Fate::none;                 // as its lives last showed. It outlasts them
   std::optional<WorkerId> coordinator;    // a worker of the process that last coordinated
-  std::optional<Fate> coordinators_fate;  // once it has gone
+  std::optional<Fate> coordinators_fate;  // once it has gone, or fallen silent
+  WindowId cut_off_until = 0;             // its silence is only a cut until then, as others have had events since
 
   Nanos launched_at() const { return std::max(began, began_anew); }
   // It can no longer keep the process with this worker on its roster, so its reports stay partial until then.
@@ -125,7 +126,7 @@ struct Run {
   }
   bool operator==(const Run&) const = default;
   MSGPACK_DEFINE(launch, began, sources, lives, broken_at, vouches, coordinated, untracked, unused, should_run,
-                 began_anew, left_unvouched, fate, coordinator, coordinators_fate)
+                 began_anew, left_unvouched, fate, coordinator, coordinators_fate, cut_off_until)
 };
 
 // One of a job's settings, and the process that gave it.

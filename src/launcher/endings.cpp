@@ -13,6 +13,8 @@ using client::Exit;
 constexpr std::chrono::minutes kStopTakes{5};
 // torchrun kills its ranks 30 s after it has passed a signal on. A program may also take SIGHUP as an order to reload.
 constexpr std::chrono::minutes kSupervisorWaits{1};
+// torchrun tries for ten minutes to launch again the ranks that it has stopped.
+constexpr std::chrono::minutes kRelaunchTakes{15};
 
 bool is_fault(int signal) { return signal == SIGSEGV || signal == SIGBUS || signal == SIGILL || signal == SIGFPE; }
 
@@ -22,6 +24,8 @@ Exit exit_by(int status, bool is_stopping) {
   return is_stopping && !is_fault(as_in_shell - client::kSignalled) ? Exit::termination
                                                                     : client::exit_with(as_in_shell);
 }
+
+bool has_ended(const wire::Life& life) { return life.state == wire::LifeState::ended; }
 
 }  // namespace
 
@@ -33,9 +37,28 @@ void Endings::note_stop_signal(int signal, Clock::time_point now) {
   }
 }
 
+void Endings::note_sweep(Clock::time_point now) { sweeping_until_ = now + kSupervisorWaits; }
+
+void Endings::note_unseen_stop(Clock::time_point now) {
+  if (now < std::max(stopping_until_, sweeping_until_)) return;  // the launcher did see it
+  had_unseen_stop_ = true;
+  stopping_until_ = now + kSupervisorWaits;
+}
+
 void Endings::note_commands_end(int status, Clock::time_point now) {
-  if (WIFEXITED(status)) exited_at_ = now;
-  commands_exit_ = exit_by(status, now < stopping_until_);
+  const Exit exit = exit_by(status, now < stopping_until_);
+  died_of_sweep_ = exit == Exit::termination && now >= stopping_until_ && now < sweeping_until_;
+  commands_exit_ = died_of_sweep_ ? Exit::failure : exit;
+}
+
+// A parent that fails may stop its workers on its way out. One that dies of that has lost its status, and has failed
+// only those that had not finished.
+Exit Endings::exit_under_failure(const Recorder& recorder) const {
+  const client::Account& account = recorder.account;
+  const Exit own = recorder.status ? exit_by(*recorder.status, false) : Exit::none;
+  const bool has_finished = account.is_closed ? own != Exit::failure && std::ranges::all_of(account.lives, has_ended)
+                                              : own == Exit::success && !account.must_close;
+  return died_of_sweep_ && has_finished ? Exit::success : Exit::failure;
 }
 
 Exit Endings::own_exit(const Recorder& recorder, Clock::time_point now) const {
@@ -49,6 +72,7 @@ Exit Endings::own_exit(const Recorder& recorder, Clock::time_point now) const {
 }
 
 std::optional<Exit> Endings::exit_of(const Recorder& recorder, Clock::time_point now) const {
+  if (commands_exit_ == Exit::failure) return exit_under_failure(recorder);
   if (recorder.is_command)
     return commands_exit_ == Exit::success && recorder.account.must_close ? Exit::failure : commands_exit_;
   if (!recorder.status) {
@@ -56,14 +80,26 @@ std::optional<Exit> Endings::exit_of(const Recorder& recorder, Clock::time_point
     return commands_exit_ == Exit::success && !recorder.account.is_closed ? Exit::none : commands_exit_;
   }
   const Exit own = own_exit(recorder, now);
-  // A parent that crashes may stop its workers on its way out.
-  if (commands_exit_ == Exit::failure && !(recorder.is_supervised && recorder.gone_at <= exited_at_))
-    return Exit::failure;
   // An elastic job's coordinator knows better why a process was stopped: Dask does that for its memory.
   const bool is_rank = recorder.is_supervised && !recorder.account.identity.launch.is_elastic();
   const bool stands = own == Exit::failure || is_rank || commands_exit_ || now < stopping_until_ ||
                       now >= recorder.gone_at + kEndingTakes;
   return stands ? std::optional(own) : std::nullopt;
+}
+
+bool Endings::may_amend(const Recorder& recorder, Clock::time_point now) const {
+  if (recorder.gone_at < stopping_until_ && !had_unseen_stop_) return false;
+  return now <= recorder.gone_at + (recorder.told == Exit::termination ? kRelaunchTakes : kEndingTakes);
+}
+
+std::optional<Exit> Endings::amended_exit(const Recorder& recorder, Clock::time_point now) const {
+  if (!may_amend(recorder, now)) return std::nullopt;
+  if (recorder.told == Exit::failure) {
+    const bool was_stopped = had_unseen_stop_ && own_exit(recorder, now) == Exit::termination;
+    return was_stopped ? std::optional(Exit::termination) : std::nullopt;
+  }
+  const bool has_failed = commands_exit_ == Exit::failure && exit_under_failure(recorder) == Exit::failure;
+  return has_failed ? std::optional(Exit::failure) : std::nullopt;
 }
 
 void note_first_exit(const Recorder& ended, Exit exit, Clock::time_point now, Recorder& other) {
@@ -78,9 +114,9 @@ void note_first_exit(const Recorder& ended, Exit exit, Clock::time_point now, Re
 
 // The silence of a process that should be running pages by itself, and the next launch of a declared job replaces it.
 bool is_worth_awaiting(const client::Account& account, Exit exit, bool was_released) {
-  const auto has_ended = [](const wire::Life& life) { return life.state == wire::LifeState::ended; };
-  return !account.is_unanswered && (exit != Exit::failure || was_released || account.identity.launch.is_elastic() ||
-                                    std::ranges::any_of(account.lives, has_ended));
+  return !account.is_unanswered &&
+         (exit != Exit::failure || was_released || account.was_told || account.identity.launch.is_elastic() ||
+          std::ranges::any_of(account.lives, has_ended));
 }
 
 }  // namespace holdup::launcher

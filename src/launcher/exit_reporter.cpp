@@ -27,7 +27,7 @@ constexpr char kLeaves = 'l', kStays = 's';  // the answer to the launcher begin
 
 // From the launcher.
 struct Note {
-  enum class Kind { start, stop_signal, mpiruns_sigcont, end } kind;
+  enum class Kind { start, stop_signal, sweep, mpiruns_sigcont, end } kind;
   int value;  // a process's id, the signal or the status
 };
 
@@ -48,7 +48,8 @@ struct Telling {
 
 class Reporter {
  public:
-  Reporter(Descriptor launcher, Descriptor listener) : launcher_(std::move(launcher)), listener_(std::move(listener)) {}
+  Reporter(Descriptor launcher, Descriptor listener, const ErrorFile& error_file)
+      : launcher_(std::move(launcher)), listener_(std::move(listener)), error_file_(error_file) {}
 
   void run() {
     while (!has_ended_) {
@@ -58,9 +59,12 @@ class Reporter {
     }
     while (listen(Clock::now())) continue;
     const Clock::time_point ended = Clock::now();
+    if (error_file_.tells_of_stop(command_)) endings_.note_unseen_stop(ended);
+    error_file_.remove();
     endings_.note_commands_end(status_, ended);
     leave_at_sigterm();
     tell_what_is_known();
+    amend(ended);
     if (endings_.commands_exit() != Exit::failure) {
       for (const Handle& handle : handles_) shutdown(handle.connection.number(), SHUT_WR);
     }
@@ -170,6 +174,7 @@ class Reporter {
       mpirun_.emplace(note.value);
       mpirun_began_ = Clock::now();
     }
+    if (note.kind == Note::Kind::sweep) endings_.note_sweep(Clock::now());
     if (note.kind == Note::Kind::stop_signal) {
       endings_.note_stop_signal(note.value, Clock::now());
       was_terminated_ |= note.value == SIGTERM;
@@ -205,7 +210,29 @@ class Reporter {
       for (Handle& other : handles_) note_first_exit(recorder, *exit, now, other.recorder);
       tell(recorder.account, *exit,
            is_first_process() || is_worth_awaiting(recorder.account, *exit, handle->is_released));
+      if (!has_ended_) keep_told(std::move(recorder), *exit, now);
       handle = handles_.erase(handle);
+    }
+  }
+
+  // A job's later launch leaves nothing to say of its earlier ones.
+  void keep_told(Recorder recorder, Exit exit, Clock::time_point now) {
+    const client::Account& account = recorder.account;
+    std::erase_if(told_, [&](const Recorder& each) {
+      return !endings_.may_amend(each, now) ||
+             (each.account.job == account.job && each.account.identity.launch != account.identity.launch &&
+              each.account.identity.began < account.identity.began);
+    });
+    if (told_.size() == kMostGoneKept) told_.pop_front();
+    recorder.told = exit;
+    recorder.account.was_told = true;
+    told_.push_back(std::move(recorder));
+  }
+
+  void amend(Clock::time_point now) {
+    for (const Recorder& recorder : told_) {
+      if (const std::optional<Exit> exit = endings_.amended_exit(recorder, now))
+        tell(recorder.account, *exit, is_first_process() || is_worth_awaiting(recorder.account, *exit, false));
     }
   }
 
@@ -242,8 +269,10 @@ class Reporter {
   }
 
   Descriptor launcher_, listener_;
+  const ErrorFile& error_file_;
   const pid_t launcher_id_ = getppid();
   std::list<Handle> handles_;
+  std::list<Recorder> told_;
   std::list<Telling> tellings_;  // each is awaited when it is destroyed
   std::string packet_ = std::string(client::kMaxAccountBytes, '\0');
   Endings endings_;
@@ -276,17 +305,24 @@ ExitReporter::ExitReporter() {
       check_call(above_standard_streams(socket, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0), "make a socket"));
   check_call(bind(listener.number(), address.get(), address.size), "bind a socket");
   check_call(listen(listener.number(), SOMAXCONN), "listen on a socket");
-  const auto serve = [](Descriptor line, Descriptor kept) {
+  const auto serve = [this](Descriptor line, Descriptor kept) {
     setsid();
     allow_all_descriptors();
-    Reporter(std::move(line), std::move(kept)).run();
+    Reporter(std::move(line), std::move(kept), error_file_).run();
   };
   helper_ = Helper::start(serve, listener.number());
+}
+
+void ExitReporter::introduce() const {
+  setenv(client::kLauncherVariable, name_.c_str(), 1);
+  error_file_.introduce();
 }
 
 void ExitReporter::note_start(pid_t command) const { send_note(helper_, {Note::Kind::start, command}); }
 
 void ExitReporter::note_stop_signal(int signal) const { send_note(helper_, {Note::Kind::stop_signal, signal}); }
+
+void ExitReporter::note_sweep() const { send_note(helper_, {Note::Kind::sweep, 0}); }
 
 void ExitReporter::note_mpiruns_sigcont(pid_t sender) const {
   send_note(helper_, {Note::Kind::mpiruns_sigcont, sender});

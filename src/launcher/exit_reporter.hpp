@@ -8,6 +8,7 @@
 
 #include <string>
 
+#include "launcher/error_file.hpp"
 #include "launcher/helper.hpp"
 
 namespace holdup::launcher {
@@ -17,11 +18,12 @@ class ExitReporter {
   // All signals must be blocked. Forks, so the caller must have no other thread. Throws Error.
   ExitReporter();
 
-  // For $HOLDUP_LAUNCHER.
-  const std::string& name() const { return name_; }
+  // Sets the variables by which the command's processes reach it.
+  void introduce() const;
   void note_start(pid_t command) const;
   // As for Endings.
   void note_stop_signal(int signal) const;
+  void note_sweep() const;
   // mpirun begins to end its ranks with that. A second Ctrl-C has it exit before its SIGTERM, and they then fail.
   void note_mpiruns_sigcont(pid_t sender) const;
   // `status` is as `wait` gives it. Returns why the cluster has not been told, within `patience`, or nothing.
@@ -29,6 +31,7 @@ class ExitReporter {
 
  private:
   std::string name_;
+  ErrorFile error_file_;
   Helper helper_;
 };
 

@@ -47,6 +47,13 @@ bool has_been_killed(pid_t child) {
   return end.si_pid == child && end.si_code != CLD_EXITED;
 }
 
+// 0 if none has. It is still to be collected.
+pid_t ended_child() {
+  siginfo_t end{};
+  waitid(P_ALL, 0, &end, WEXITED | WNOHANG | WNOWAIT);
+  return end.si_pid;
+}
+
 bool wants_terminal(int signal) { return signal == SIGTTIN || signal == SIGTTOU; }
 
 bool is_from_terminal(const signalfd_siginfo& signal) {
@@ -55,22 +62,28 @@ bool is_from_terminal(const signalfd_siginfo& signal) {
 
 }  // namespace
 
-StandIn::StandIn(pid_t command, const Descriptor& signals, const ExitReporter& reporter, std::span<char> own_words)
-    : command_(command), signals_(signals), reporter_(reporter), witness_(command, own_words), terminal_(command) {}
+StandIn::StandIn(pid_t command, const Descriptor& signals, const ExitReporter& reporter, Witness& witness)
+    : command_(command), signals_(signals), reporter_(reporter), witness_(witness), terminal_(command) {}
 
 int StandIn::await_exit() {
   for (;;) {
     std::array<pollfd, 2> both{{{signals_.number(), POLLIN}, {witness_.descriptor(), POLLIN}}};
     await_any(both, held_.empty() ? std::nullopt : std::optional(held_.front().at + kSweepTakes));
-    for (signalfd_siginfo signal{}; read(signals_.number(), &signal, sizeof signal) > 0;) receive(signal);
-    hear_witness(false);
-    int status = 0;
-    for (pid_t ended = 0; (ended = waitpid(-1, &status, WNOHANG)) > 0;) {
+    take_signals();
+    while (const pid_t ended = ended_child()) {
+      take_signals();  // it may have died of its own sweep
+      int status = 0;
+      waitpid(ended, &status, 0);
       if (ended == command_) return status;
     }
     pass_on_what_is_due();
     if (held_.empty() && !is_pending(SIGCONT)) follow_suspension();
   }
+}
+
+void StandIn::take_signals() {
+  for (signalfd_siginfo signal{}; read(signals_.number(), &signal, sizeof signal) > 0;) receive(signal);
+  hear_witness(false);
 }
 
 void StandIn::receive(const signalfd_siginfo& signal) {
@@ -86,16 +99,16 @@ void StandIn::receive(const signalfd_siginfo& signal) {
   if (is_from_terminal(signal) && getpgrp() != getpid() && getpgid(command_) != getpgrp()) return;
   if (number == SIGCONT) witness_.resume();
   if (number == SIGCONT && std::getenv("OMPI_COMM_WORLD_RANK") != nullptr) reporter_.note_mpiruns_sigcont(sender);
-  note_if_stop(number);
+  note_if_stop(number, sender);
   held_.push_back({signal, Clock::now()});
 }
 
 void StandIn::hear_witness(bool to_the_present) {
   const Clock::time_point now = Clock::now(), oldest = held_.empty() ? now : held_.front().at;
   std::erase_if(sighted_, [&](const Arrival& each) { return each.at < oldest - kSweepTakes; });
-  for (const int signal : witness_.take_sightings(to_the_present)) {
+  for (const auto [signal, sender] : witness_.take_sightings(to_the_present)) {
     if (signal != Witness::kApart) {
-      if (getpgid(command_) != getpgrp()) note_if_stop(signal);
+      if (getpgid(command_) != getpgrp()) note_if_stop(signal, sender);
       sighted_.push_back({{.ssi_signo = static_cast<std::uint32_t>(signal)}, now});
     } else if (!shares_terminal_ && suspending_signal() == 0 && terminal_.lend()) {
       killpg(command_, SIGCONT);  // one of its processes may have tried to read meanwhile
@@ -103,10 +116,12 @@ void StandIn::hear_witness(bool to_the_present) {
   }
 }
 
-// The end of one process may make a supervisor stop them all, and that is not what ended this one.
-void StandIn::note_if_stop(int signal) const {
-  if (client::means_stop(signal) && !is_ignored(signal, command_) && !has_been_killed(command_))
-    reporter_.note_stop_signal(signal);
+// Only a signal from outside the command is an order to stop. The end of one process may make a supervisor stop them
+// all, and that is not what ended this one.
+void StandIn::note_if_stop(int signal, pid_t sender) const {
+  if (!client::means_stop(signal)) return;
+  if (sender == command_ || std::ranges::count(ancestors(sender), command_) > 0) return reporter_.note_sweep();
+  if (!is_ignored(signal, command_) && !has_been_killed(command_)) reporter_.note_stop_signal(signal);
 }
 
 void StandIn::pass_on_what_is_due() {

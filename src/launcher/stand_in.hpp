@@ -16,8 +16,8 @@ namespace holdup::launcher {
 
 class StandIn {
  public:
-  // All signals are blocked, and `signals` is their signalfd, which does not wait. `own_words` are as for a Witness.
-  StandIn(pid_t command, const Descriptor& signals, const ExitReporter& reporter, std::span<char> own_words);
+  // All signals are blocked, and `signals` is their signalfd, which does not wait.
+  StandIn(pid_t command, const Descriptor& signals, const ExitReporter& reporter, Witness& witness);
 
   // Returns the command's status, as `wait` gives it. As a container's first process, it also collects the orphans.
   int await_exit();
@@ -28,9 +28,10 @@ class StandIn {
     Clock::time_point at;
   };
 
+  void take_signals();
   void receive(const signalfd_siginfo& signal);
   void hear_witness(bool to_the_present);
-  void note_if_stop(int signal) const;
+  void note_if_stop(int signal, pid_t sender) const;
   void pass_on_what_is_due();
   void pass_on(const signalfd_siginfo& signal);
   int suspending_signal() const;
@@ -39,7 +40,7 @@ class StandIn {
   const pid_t command_;
   const Descriptor& signals_;
   const ExitReporter& reporter_;
-  Witness witness_;
+  Witness& witness_;
   TerminalLoan terminal_;
   std::deque<Arrival> held_, sighted_;  // oldest first
   bool shares_terminal_ = false;        // with another process of a pipeline

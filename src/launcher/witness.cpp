@@ -18,7 +18,10 @@ constexpr std::chrono::milliseconds kFirstLook{5}, kLookEvery{250};
 constexpr std::chrono::seconds kAnswerPatience{5};
 constexpr int kRollCall = -1, kSuspending = -2;  // from the launcher, and the first is also the answer
 
-void say(const Descriptor& line, int word) { send(line.number(), &word, sizeof word, MSG_NOSIGNAL | MSG_DONTWAIT); }
+void say(const Descriptor& line, int word, pid_t process = 0) {
+  const Witness::Sighting both{word, process};
+  send(line.number(), &both, sizeof both, MSG_NOSIGNAL | MSG_DONTWAIT);
+}
 
 class Watch {
  public:
@@ -29,6 +32,8 @@ class Watch {
     sigset_t all;
     sigfillset(&all);
     const Descriptor signals(check_call(signalfd(-1, &all, SFD_NONBLOCK), "watch signals"));
+    // The command may not have been there for these.
+    for (signalfd_siginfo signal{}; read(signals.number(), &signal, sizeof signal) > 0;) continue;
     for (auto pause = kFirstLook;; pause = std::min(2 * pause, kLookEvery)) {
       std::array<pollfd, 2> both{{{line_.number(), POLLIN}, {signals.number(), POLLIN}}};
       await_any(both, Clock::now() + pause);
@@ -37,8 +42,8 @@ class Watch {
       if (recv(line_.number(), &word, sizeof word, MSG_DONTWAIT) == 0) return;
       const bool was_beside = follow_group();
       for (signalfd_siginfo signal{}; read(signals.number(), &signal, sizeof signal) > 0;) {
-        if (was_beside && static_cast<pid_t>(signal.ssi_pid) != launcher_.id())
-          say(line_, static_cast<int>(signal.ssi_signo));
+        const auto sender = static_cast<pid_t>(signal.ssi_pid);
+        if (was_beside && sender != launcher_.id()) say(line_, static_cast<int>(signal.ssi_signo), sender);
         if (signal.ssi_code == SI_KERNEL) share_with_pipeline(static_cast<int>(signal.ssi_signo));
       }
       if (word == kRollCall) say(line_, kRollCall);
@@ -92,13 +97,14 @@ void rename_self(std::span<char> own_words) {
 
 }  // namespace
 
-Witness::Witness(pid_t command, std::span<char> own_words) {
+Witness::Witness(std::span<char> own_words) {
   const pid_t launcher = getpid();
   try {
     helper_ = Helper::start([&](Descriptor line, Descriptor /*none*/) {
       prctl(PR_SET_PDEATHSIG, SIGKILL);
       rename_self(own_words);
-      Watch(std::move(line), launcher, command).run();
+      pid_t command = 0;
+      if (recv(line.number(), &command, sizeof command, 0) > 0) Watch(std::move(line), launcher, command).run();
     });
   } catch (const Error&) {
     return;  // then every signal is passed on
@@ -112,17 +118,19 @@ Witness::~Witness() {
   waitpid(helper_.process, nullptr, 0);
 }
 
-std::vector<int> Witness::take_sightings(bool to_the_present) {
+void Witness::stand_beside(pid_t command) const { say(helper_.line, command); }
+
+std::vector<Witness::Sighting> Witness::take_sightings(bool to_the_present) {
   to_the_present = to_the_present && !Process(helper_.process).is_suspended();
   const Clock::time_point until = Clock::now() + (to_the_present ? kAnswerPatience : Clock::duration{});
   if (to_the_present) say(helper_.line, kRollCall);
-  std::vector<int> sightings;
+  std::vector<Sighting> sightings;
   for (pollfd line{descriptor(), POLLIN}; helper_.line && await_any({&line, 1}, until);) {
-    int word = 0;
-    if (recv(descriptor(), &word, sizeof word, 0) <= 0) {
+    Sighting sighting;
+    if (recv(descriptor(), &sighting, sizeof sighting, 0) <= 0) {
       helper_.line = Descriptor();
-    } else if (word != kRollCall) {
-      sightings.push_back(word);
+    } else if (sighting.signal != kRollCall) {
+      sightings.push_back(sighting);
     } else if (to_the_present) {
       break;
     }

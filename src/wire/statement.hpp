@@ -9,16 +9,15 @@
 //              for every window from its hello to its goodbye, even an idle one, and never records behind it.
 //   goodbye    The last watermark. Its window need not have closed, and no life in it is running.
 //   stop       The source's process had exited by `stopped_at`, as its launcher says for it. It closes no window, so
-//   all
-//              the source's workers are listed, and the source leaves in the window of that time. The lives that ran
-//              have failed if it says `failed`, and otherwise they and those that had failed are terminated.
+//              all the source's workers are listed, and the source leaves in the window of that time. The lives that
+//              ran, or else the last to end, have failed if it says `failed`. Otherwise those that ran or had failed
+//              are terminated. With a `status` it amends what was said of that exit, and opens a closed job for that.
 //   refusal    The source's silence shows no failure: a peer has turned it away for its token or its protocol, or its
 //              launcher declines to say how it ended. Only a launcher's has a `stopped_at`.
 //   status     The job's manager, such as Flink's JobManager, says whether the job runs as it should. It has no
-//   workers,
-//              and is no source. `began` is when the job was submitted to it, `stopped_at` is when it spoke, and the
-//              launch has only the latest run that it knows. It repeats that the job is down while it tries to mend
-//              that.
+//              workers, and is no source. `began` is when the job was submitted to it, `stopped_at` is when it spoke,
+//              and the launch has only the latest run that it knows. It repeats that the job is down while it tries to
+//              mend that.
 //
 // A watermark is sent only when every segment of its own and earlier windows is settled: acknowledged, refused or
 // dropped. So once a window's watermarks are in, nothing more is on its way. Losing a statement is always safe, as it
@@ -165,11 +164,12 @@ struct Statement {
   // Any stop on purpose will be told, so if the source falls silent with no word, it has failed.
   bool should_run = false;
   Settings settings;                      // the same in all its statements
-  JobStatus status = JobStatus::running;  // only in a status, as is the next
-  std::string reason;                     // why it is down, as a sentence
+  JobStatus status = JobStatus::running;  // only in a status, or a stop that amends
+  std::string reason;                     // why a manager's job is down, as a sentence
 
   // Whether the source made it, and so was there.
   bool is_own() const { return kind < Kind::stop; }
+  bool amends() const { return kind == Kind::stop && status != JobStatus::running; }
   // Whether, filed under that window, it names all that the source recorded there.
   bool closes(WindowId filed) const { return kind == Kind::goodbye || (kind == Kind::watermark && window == filed); }
 

@@ -50,9 +50,10 @@ TEST(ObjectiveTerms, AreReadAsPeopleMeanThem) {
 
 TEST(ObjectiveTerms, NoPartOfAValueTakesEffect) {
   for (const std::string bad :
-       {"latency=2,5s", "latency=1,500ms", "latency=1m 30s", "latency=500 millis", "latency=2s p99", "progress=5,min",
-        "progress=5 M", "backlog=10 000", "backlog=10 k", "backlog=10.000", "backlog=1,00,000", "throughput=0,500",
-        "throughput=1,5", "throughput=500 /min", "throughput=500 per minute", "for=10 weeks", "progress=5\u00a0min"}) {
+       {"latency=2,5s", "latency=1,500ms", "latency=1m 30s", "latency=1m,30s", "backlog=10,k", "latency=500 millis",
+        "latency=2s p99", "progress=5,min", "progress=5 M", "backlog=10 000", "backlog=10 k", "backlog=10.000",
+        "backlog=1,00,000", "throughput=0,500", "throughput=1,5", "throughput=500 /min", "throughput=500 per minute",
+        "for=10 weeks", "progress=5\u00a0min"}) {
     const Objectives read = parse_objectives(bad + (bad.starts_with("latency") ? ",progress=1s" : " latency=1s"));
     EXPECT_THAT(read.limits, ElementsAre(Pair(testing::_, kOne))) << bad;
     EXPECT_EQ(read.for_windows, kDefaultForWindows) << bad;
@@ -60,10 +61,27 @@ TEST(ObjectiveTerms, NoPartOfAValueTakesEffect) {
   }
 }
 
+TEST(ObjectiveTerms, AMalformedItemLeavesTheOneBeforeIt) {
+  for (const std::string bad : {"critical", " very critical", "team:data", "24x7", "-x"}) {
+    const Labels read = parse_labels("owner=payments," + bad + ",tier=1," + bad.substr(bad == "24x7" ? 2 : 0));
+    EXPECT_THAT(read.values, ElementsAre(Pair("owner", "payments"), Pair("tier", "1"))) << bad;
+    EXPECT_THAT(read.problems, testing::SizeIs(2)) << bad;
+  }
+  for (const char* typed :
+       {"progress=1s,lag<100,backlog=1", "progress=1s lag<100 backlog=1", "progress=1s,backlog=1,lag",
+        "progress=1s,strict,backlog=1", "progress=1s,backlog=1, lag: 100"}) {
+    const Objectives read = parse_objectives(typed);
+    EXPECT_THAT(read.limits, ElementsAre(Pair(testing::_, kOne), Pair(testing::_, kOne))) << typed;
+    EXPECT_THAT(read.problems, testing::SizeIs(1)) << typed;
+  }
+}
+
 TEST(ObjectiveTerms, NoPartOfALabelTakesEffect) {
-  const Labels read = parse_labels("owner=payments, billing,tier=1");
-  EXPECT_THAT(read.values, ElementsAre(Pair("tier", "1")));
-  EXPECT_THAT(read.problems, ElementsAre(testing::StartsWith("owner=payments, billing: ")));
+  for (const std::string bad : {R"(owner="payments, billing")", "owner='a,b,c'", "cost=10,000"}) {
+    const Labels read = parse_labels(bad + ",tier=1");
+    EXPECT_THAT(read.values, ElementsAre(Pair("tier", "1"))) << bad;
+    EXPECT_THAT(read.problems, ElementsAre(testing::StartsWith(bad + ": ")));
+  }
   for (const char* typed :
        {"owner=data eng tier=1", "owner=data eng;tier=1", R"(owner="data eng", tier = 1)", "'owner=data eng,tier=1'"})
     EXPECT_THAT(parse_labels(typed).values, ElementsAre(Pair("owner", "data eng"), Pair("tier", "1"))) << typed;

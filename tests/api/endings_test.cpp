@@ -69,6 +69,14 @@ class Ending : public assembler::Attend, public testing::WithParamInterface<Kind
                                           .status = status,
                                           .reason = "It is down."});
   }
+  void amend_stop(wire::SourceId id, int second, bool failed) {
+    said.emplace(kEnd + second, Statement{.kind = Statement::Kind::stop,
+                                          .source = id,
+                                          .launch = sources.at(id - 1).launch,
+                                          .stopped_at = assembler::time_at((kEnd + second) * kSlicesPerWindow + 6),
+                                          .failed = failed,
+                                          .status = failed ? JobStatus::down : JobStatus::stopped});
+  }
   void keep_saying_down(int from, int until) {
     for (int second = from; second < until; second += 5) say(second, JobStatus::down);
   }
@@ -102,7 +110,7 @@ class Ending : public assembler::Attend, public testing::WithParamInterface<Kind
   wire::Launch launch{"a", GetParam().is_elastic ? 0U : 2U};
   std::set<wire::SourceId> promising;
   wire::SourceId coordinator = 0;
-  int idle_from = kForEver;
+  int idle_from = kForEver, stirs_until = 0;  // an idle job has an event every ten seconds until then
   std::multimap<int, Statement> said;
 
  private:
@@ -113,7 +121,8 @@ class Ending : public assembler::Attend, public testing::WithParamInterface<Kind
       each.deaths.clear();
     }
     for (auto& [key, delivered] : fenced.segments) {
-      if (window >= kEnd + idle_from) delivered.events = {};
+      const bool stirs = window < kEnd + stirs_until && window % 10 == 3;
+      if (window >= kEnd + idle_from && !stirs) delivered.events = {};
     }
     for (auto [each, end] = said.equal_range(window); each != end; ++each) fenced.statements.push_back(each->second);
   }
@@ -179,12 +188,34 @@ TEST_P(Ending, AJobThatTheClusterRefusesOnlyWarns) {
   EXPECT_THAT(alerts(), OnlyWarns());
 }
 
-TEST_P(Ending, ProcessesThatLeaveWithoutAGoodbyeAfterTheirWorkersEndedOnlyWarn) {
+// They may as well have been killed between two tasks.
+TEST_P(Ending, ProcessesThatLeaveWithoutAGoodbyeAfterTheirWorkersEndedPageOnlyAJobWithObjectives) {
   for (const WorkerId worker : {0, 1}) add(launch, {{worker, 0, kEndSlice}}, kForEver, seconds_later(3));
+  if (GetParam().has_objectives) {
+    EXPECT_THAT(alerts(), pages_in_full(3));
+  } else {
+    EXPECT_THAT(alerts(), OnlyWarns());
+  }
+}
+
+TEST_P(Ending, HostsThatAreLostInTurnBetweenTwoTasksPage) {
+  promising = {add(launch, {{0, 0, kEndSlice}}, kForEver, seconds_later(1)),
+               add(launch, {{1, 0, kEndSlice}}, kForEver, seconds_later(3))};
+  EXPECT_THAT(alerts(), pages_in_full(3));
+}
+
+TEST_P(Ending, AKillBetweenTwoTasksThatTheLauncherTellsOfPages) {
+  stop(add(launch, {{0, 0, kEndSlice}, {1, 0, kEndSlice}}, kForEver, seconds_later(3)), seconds_later(3), true);
+  EXPECT_THAT(alerts(), pages_in_full(2));
+}
+
+TEST_P(Ending, AJobThatIsRefusedBetweenTwoTasksOnlyWarns) {
+  const wire::SourceId id = add(launch, {{0, 0, kEndSlice}, {1, 0, kEndSlice}}, kForEver, seconds_later(1));
+  said.emplace(kEnd + 3, Statement{.kind = Statement::Kind::refusal, .source = id, .launch = launch});
   EXPECT_THAT(alerts(), OnlyWarns());
 }
 
-TEST_P(Ending, SoDoesOneWhileAnotherStays) {
+TEST_P(Ending, OneThatLeavesWithoutAGoodbyeWhileAnotherStaysDoesNotPage) {
   promising = {add(launch, {{0, 0, kEndSlice}}, kForEver, seconds_later(3)),
                add(launch, {{1, 0, kEndSlice}}, seconds_later(200))};
   EXPECT_THAT(alerts().pages, testing::IsEmpty());
@@ -268,6 +299,46 @@ std::string name_of(const testing::TestParamInfo<Kind>& info) {
 
 INSTANTIATE_TEST_SUITE_P(, Ending, testing::Values(Kind{}, Kind{true}, Kind{false, true}, Kind{true, true}), name_of);
 
+class DeclaredEnding : public Ending {
+ protected:
+  // Its launcher tells of a stop or a failure, and that many seconds later of the other.
+  wire::SourceId amended(int later, bool has_failed) {
+    const wire::SourceId id = add(launch, {{0}, {1}}, kForEver, kEndSlice);
+    stop(id, kEndSlice, !has_failed);
+    amend_stop(id, later, has_failed);
+    return id;
+  }
+};
+
+TEST_P(DeclaredEnding, AStopThatIsAmendedInTheSameWindowPages) {
+  amended(0, true);
+  EXPECT_THAT(alerts(), pages_in_full());
+}
+
+TEST_P(DeclaredEnding, AStopThatIsAmendedLaterPages) {
+  amended(20, true);
+  EXPECT_THAT(alerts(), Pages(20, kTenMinutes, kTenMinutes + 2 * kMinute));
+}
+
+TEST_P(DeclaredEnding, SoDoesOneThatIsAmendedAfterTheJobHasClosed) {
+  amended(200, true);
+  EXPECT_THAT(alerts(), pages_in_full(200));
+}
+
+TEST_P(DeclaredEnding, AFailureThatIsAmendedIsQuiet) {
+  amended(2, false);
+  EXPECT_THAT(alerts(), IsQuiet());
+}
+
+TEST_P(DeclaredEnding, AnAmendmentDoesNotTouchARelaunch) {
+  amended(20, true);
+  add(launch, {{0, seconds_later(5), seconds_later(200)}, {1, seconds_later(5), seconds_later(200)}},
+      seconds_later(200));
+  EXPECT_THAT(alerts(), IsQuiet());
+}
+
+INSTANTIATE_TEST_SUITE_P(, DeclaredEnding, testing::Values(Kind{}, Kind{false, true}), name_of);
+
 class ElasticEnding : public Ending {};
 
 TEST_P(ElasticEnding, ALostCoordinatorPagesThoughItsWorkersIdleOnAndThenEnd) {
@@ -275,6 +346,17 @@ TEST_P(ElasticEnding, ALostCoordinatorPagesThoughItsWorkersIdleOnAndThenEnd) {
   process(LifeState::ended, seconds_later(100));
   idle_from = 0;
   EXPECT_THAT(alerts(), pages_in_full());
+}
+
+TEST_P(ElasticEnding, ACoordinatorThatIsOnlyCutOffPagesOnceItsWorkersNoLongerHearOfIt) {
+  promising = {coordinator = process(LifeState::running)};
+  process(LifeState::ended, kForEver);
+  idle_from = 0;
+  stirs_until = 304;
+  const std::vector<int> pages = alerts().pages;
+  for (int second = 3; second < 318; ++second) ASSERT_EQ(at(kEnd + second).spec.fate, Fate::none) << second;
+  EXPECT_EQ(at(kEnd + 319).spec.fate, Fate::down);
+  EXPECT_THAT(pages, testing::Contains(319 + kMinute));
 }
 
 TEST_P(ElasticEnding, AKilledCoordinatorPagesWhileItsWorkersStay) {

@@ -163,6 +163,18 @@ def test_tasks_that_have_no_worker_wait_for_one(shared_cluster: Cluster, tmp_pat
         wait_for_event(shared_cluster, "unstaffed", lambda event: event.get("backlog") == 0, wait["t"] / 1e9)
 
 
+def test_an_idle_worker_has_events_only_while_its_scheduler_answers(shared_cluster: Cluster, tmp_path: Path) -> None:
+    """So a scheduler that is cut off from the peers is not taken for a lost one, nor a frozen one for a cut one."""
+    with dask_with(shared_cluster.environment | {"HOLDUP_JOB": "idle", "HOLDUP_SHOULD_RUN": "1"}, tmp_path) as dask:
+        dask.start_scheduler()
+        dask.add_worker("only")
+        dask.wait_for_workers(1)
+        wait_for_event(shared_cluster, "idle", lambda event: event["ev"] == "wait" and event["worker"], time.time() + 6)
+        dask.processes["scheduler"].send_signal(signal.SIGSTOP)
+        shared_cluster.wait_for_report("idle", lambda report: report.get("fate") == "down", START_S)
+        dask.processes["scheduler"].send_signal(signal.SIGCONT)
+
+
 def test_graphs_that_keep_failing_are_no_rest(shared_cluster: Cluster, tmp_path: Path) -> None:
     settings = {"HOLDUP_JOB": "failing", "HOLDUP_OBJECTIVES": "progress=3s"}
     with dask_with(shared_cluster.environment | settings, tmp_path) as dask:

@@ -74,6 +74,34 @@ def test_pytorch(shared_cluster: Cluster, tmp_path: Path, job: str, ending: str)
     assert alert_for(shared_cluster, job) == alert
 
 
+STORE = """
+import sys, time, torch.distributed
+store = torch.distributed.TCPStore("127.0.0.1", int(sys.argv[1]), is_master=True, wait_for_workers=False)
+time.sleep(9999)
+"""
+
+
+@pytest.mark.parametrize("cause, alert", [("stopped by its own id", "none"), ("store is lost", "page")])
+def test_torchrun_stops_its_ranks_and_exits_with_1(
+    shared_cluster: Cluster, tmp_path: Path, job: str, cause: str, alert: str
+) -> None:
+    port = free_ports(1)
+    meeting = ["--rdzv-backend", "c10d", "--rdzv-endpoint", f"127.0.0.1:{port}", "--rdzv-conf", "is_host=0"]
+    torchrun = [local_torch.python(), "-m", "torch.distributed.run", *meeting, "--local-addr", "127.0.0.1"]
+    environment = os.environ | local_torch.SETTINGS | local_torch.recording(job, shared_cluster.address)
+    command = [*HOLDUP_RUN, *torchrun, "--nproc-per-node", 2, *local_torch.ADAPTER, local_torch.TRAIN, "ddp"]
+    with (
+        started([local_torch.python(), "-c", STORE, port], environment) as store,
+        started(command, environment, cwd=tmp_path) as launcher,
+    ):
+        rank = process_of(await_work(shared_cluster, job, 2), 1)
+        os.kill(store.pid if alert == "page" else parent_of(rank), signal.SIGTERM)
+        assert launcher.wait(120) == 1
+    fate = "down" if alert == "page" else "stopped"
+    shared_cluster.wait_for_report(job, lambda report: report.get("fate") == fate)
+    assert alert_for(shared_cluster, job) == alert
+
+
 @each_ending
 def test_dask(shared_cluster: Cluster, tmp_path: Path, job: str, ending: str) -> None:
     dask, port = [local_dask.install() / "bin/python", "-m", "dask"], free_ports(1)

@@ -32,6 +32,31 @@ while True:
     while query.isActive or os.path.exists("poison"):
         time.sleep(0.2)
 """
+# The first query fails. A file then starts another query, and a second file starts the first again.
+UNNAMED = """
+import os, sys, time
+from pyspark.sql import SparkSession
+
+spark = SparkSession.builder.getOrCreate()
+
+def start(table, fails=False):
+    def write(batch, number):
+        assert not fails or number < 2
+        batch.count()
+        if not fails:
+            open(f"runs-{table}", "w").close()
+
+    writer = spark.readStream.format("rate").load().selectExpr(f"value as {table if sys.argv[1] == 'plan' else 'v'}")
+    options = {"checkpointLocation": table} if sys.argv[1] == "checkpoint" else {}
+    return writer.writeStream.options(**options).foreachBatch(write).start()
+
+start("orders", fails=True)
+for table in "returns", "orders":
+    while not os.path.exists(f"start-{table}"):
+        time.sleep(0.2)
+    start(table)
+time.sleep(9999)
+"""
 PROGRAM = """
 import holdup, sys, time
 names = {"run": sys.argv[1], "program": sys.argv[1]}
@@ -138,6 +163,26 @@ def test_a_spark_application_pages_until_its_failed_query_starts_again(
         pager.await_page("The streaming query 'settle' has failed")
         (tmp_path / "poison").unlink()
         pager.await_quiet()
+
+
+@pytest.mark.parametrize("version, difference", [("3.5.5", "plan"), ("4.1.2", "checkpoint")])
+def test_another_query_with_no_name_does_not_take_a_failed_ones_place(
+    cluster: Cluster, tmp_path: Path, version: str, difference: str
+) -> None:
+    def start(table: str) -> float:
+        (tmp_path / f"start-{table}").touch()
+        wait_for((tmp_path / f"runs-{table}").exists, "a batch", PATIENCE_S)
+        return time.time()
+
+    subprocess.run([ROOT / "adapters/spark/build"], check=True)
+    (tmp_path / "stream.py").write_text(UNNAMED)
+    with Spark(tmp_path, cluster.environment, version) as spark:
+        spark.submit(JOB, "local[1]", ["stream.py", difference])
+        cluster.wait_for_report(JOB, lambda report: report.get("fate") == "down", PATIENCE_S)
+        other = start("returns")
+        assert cluster.wait_for_report(JOB, lambda report: report["window"] > other + 8).get("fate") == "down"
+        again = start("orders")
+        cluster.wait_for_report(JOB, lambda report: report["window"] > again and "fate" not in report, PATIENCE_S)
 
 
 def test_a_managers_word_reaches_its_own_form_of_a_default_name(tmp_path: Path) -> None:

@@ -115,15 +115,3 @@ def test_another_cell_takes_the_give_up_that_status_advises(tmp_path: Path) -> N
         advised = wait_for(lambda: re.search(r"admin\s+give-up\s+([\d.:]+)", cluster.run("status").stdout), "advice")
         order = cluster.run("admin", "give-up", advised[1], "--cluster", cluster.peers[0].address)
         assert order.returncode == 0, order.stderr
-
-
-@open_bug(2113)
-def test_a_script_that_stops_its_job_because_a_helper_was_killed_pages(cluster: Cluster) -> None:
-    script = """set -e; trap 'kill $(jobs -p); wait' EXIT; "$@" & read -r; sh -c 'kill -9 $$'"""
-    command = [*HOLDUP_RUN, "bash", "-c", script, "bash", *program("trapped")]
-    with started(command, environment(cluster), stdin=subprocess.PIPE, stdout=subprocess.PIPE) as shell:
-        await_work(cluster, "trapped", 1)
-        assert shell.stdin is not None
-        os.write(shell.stdin.fileno(), b"\n")
-        shell.wait(60)
-    assert alert_for(cluster, "trapped") == "page"

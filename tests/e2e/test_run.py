@@ -203,40 +203,94 @@ def test_a_shell_that_succeeds_does_not_hide_a_crash(shared_cluster: Cluster) ->
     assert alert_for(shared_cluster, "piped") in (["page"] if KEEPS_STATUSES else ["page", "warning"])
 
 
-# As torchrun, it stops its child at SIGTERM and then fails. At SIGUSR1 it does so because it has crashed.
+# As torchrun, it stops its child, waits for a line, writes down why and fails. At SIGTERM it has been stopped itself.
 SUPERVISOR = """
-import os, signal, subprocess, sys
-def stop(*_):
+import json, os, signal, subprocess, sys
+def stop(number, _):
     child.terminate()
     os.waitpid(child.pid, 0)
+    input()
+    why = f"SignalException: Process {os.getpid()} got signal: 15" if number == 15 else "RendezvousConnectionError: "
+    with open(os.environ["TORCHELASTIC_ERROR_FILE"], "w") as file:
+        json.dump({"message": {"message": why}}, file)
     os._exit(1)
-signal.signal(signal.Signals[sys.argv[1]], stop)
+for name in sys.argv[1].split():
+    signal.signal(signal.Signals[name], stop)
 child = subprocess.Popen(sys.argv[2:])
 signal.pause()
 """
+ON_SIGTERM = "signal.signal(signal.SIGTERM, lambda *_: ({}))".format
+
+
+def await_fate(cluster: Cluster, job: str, fate: str) -> None:
+    cluster.wait_for_report(job, lambda report: report.get("fate") == fate, PATIENCE_S)
+
+
+def send_line(process: subprocess.Popen[str]) -> None:
+    assert process.stdin
+    print(file=process.stdin, flush=True)
 
 
 @pytest.mark.skipif(not KEEPS_STATUSES, reason="needs Linux 6.15")
 @pytest.mark.parametrize(
-    "job, name, setup, alert",
+    "job, handled, setup, at_first, alert",
     [
-        ("supervised", "SIGTERM", "", "none"),
-        ("parent-crashes", "SIGUSR1", "", "page"),
-        pytest.param(
-            *("has-to-be-killed", "SIGTERM", "signal.signal(15, lambda *_: os.kill(os.getpid(), 9))", "none"),
-            marks=pytest.mark.xfail(reason="1810: this looks like a kill for memory", strict=True),
-        ),
+        ("supervised", "SIGTERM", "", "stopped", "none"),
+        ("parent-crashes", "SIGUSR1", "", None, "page"),
+        ("supervisor-crashes", "SIGUSR1 SIGTERM", "", "stopped", "page"),
+        ("child-saves", "SIGUSR1 SIGTERM", ON_SIGTERM("sys.exit(0)"), None, "page"),
+        ("child-says-goodbye", "SIGUSR1 SIGTERM", ON_SIGTERM("sys.exit(143)"), "stopped", "page"),
+        ("has-to-be-killed", "SIGTERM", ON_SIGTERM("os.kill(os.getpid(), 9)"), "down", "none"),
     ],
 )
 def test_a_supervisor_that_fails_after_stopping_its_child(
-    shared_cluster: Cluster, job: str, name: str, setup: str, alert: str
+    shared_cluster: Cluster, tmp_path: Path, job: str, handled: str, setup: str, at_first: str | None, alert: str
 ) -> None:
-    command = [*HOLDUP_RUN, sys.executable, "-c", SUPERVISOR, name, *program(job, setup)]
-    with started(command, environment(shared_cluster), stdout=subprocess.PIPE) as process:
+    command = [*HOLDUP_RUN, sys.executable, "-c", SUPERVISOR, handled, *program(job, setup)]
+    settings = environment(shared_cluster) | {"TMPDIR": str(tmp_path)}
+    with started(command, settings, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
         await_work(shared_cluster, job, 1)
-        os.kill(parent_of(int(next_line(process))), signal.Signals[name])
+        os.kill(parent_of(int(next_line(process))), signal.Signals[handled.split()[0]])
+        if at_first:
+            await_fate(shared_cluster, job, at_first)
+        send_line(process)
         assert process.wait(60) == 1
+    await_fate(shared_cluster, job, "down" if alert == "page" else "stopped")
     assert alert_for(shared_cluster, job) == alert
+    wait_for(lambda: not any(tmp_path.iterdir()), "the error file to be removed")
+
+
+# Each is given the job's command, and goes on at a line of input.
+SCRIPTS_THAT_FAIL = {
+    "trap": "set -e; trap 'kill $(jobs -p); wait' EXIT; \"$@\" & read -r; sh -c 'kill -9 $$'",
+    "trap-of-the-group": "trap 'kill 0' EXIT; \"$@\" & read -r; exit 3",
+    "timeout": '(read -r; kill -ALRM $$) <&0 & exec timeout 600 "$@"',
+    "timeout-with-status": '(read -r; kill -ALRM $$) <&0 & exec timeout --preserve-status 600 "$@"',
+    "timeout-in-a-script": 'timeout 600 "$@" & read -r; kill -ALRM $!; wait $!',
+}
+
+
+@pytest.mark.parametrize("job", SCRIPTS_THAT_FAIL)
+def test_a_script_that_stops_its_job_as_it_fails_pages(shared_cluster: Cluster, job: str) -> None:
+    command = [*HOLDUP_RUN, "bash", "-c", SCRIPTS_THAT_FAIL[job], "bash", *program(job)]
+    with started(command, environment(shared_cluster), stdin=subprocess.PIPE) as process:
+        await_work(shared_cluster, job, 1)
+        send_line(process)
+        assert process.wait(60) != 0
+    await_fate(shared_cluster, job, "down")
+    assert alert_for(shared_cluster, job) == "page"
+
+
+@pytest.mark.parametrize("job", ["finishes", "is-stopped"])
+def test_a_script_that_sweeps_its_group_at_its_exit_does_not_page(shared_cluster: Cluster, job: str) -> None:
+    script = "trap 'kill 0' EXIT; \"$@\""
+    command = [*HOLDUP_RUN, "bash", "-c", script, "bash", *program(job, ON_SIGUSR1("sys.exit(0)"))]
+    with started(command, environment(shared_cluster), stdout=subprocess.PIPE) as process:
+        own = int(next_line(process))
+        await_work(shared_cluster, job, 1)
+        os.kill(*(own, signal.SIGUSR1) if job == "finishes" else (process.pid, signal.SIGTERM))
+        process.wait(60)
+    assert alert_for(shared_cluster, job) == "none"
 
 
 @pytest.mark.skipif(not KEEPS_STATUSES, reason="needs Linux 6.15")

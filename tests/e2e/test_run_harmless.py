@@ -88,6 +88,12 @@ def test_a_signal_by_name_arrives_once(tmp_path: Path, by_own_words: bool) -> No
         assert count(launcher) == 1
 
 
+def test_the_command_is_the_newest_process_with_its_words(tmp_path: Path) -> None:
+    """So `pkill -n -f` finds it."""
+    with counter(marker=str(tmp_path)) as (launcher, own):
+        assert Path(f"/proc/{launcher.pid}/task/{launcher.pid}/children").read_text().split()[-1] == str(own)
+
+
 @pytest.mark.parametrize("suspended, continued", [(0, 0), (0, 1), (1, 0), (1, 1)])
 def test_the_launcher_and_the_command_are_suspended_together(suspended: int, continued: int) -> None:
     with counter() as (launcher, own):

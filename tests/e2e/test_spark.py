@@ -132,6 +132,16 @@ def test_a_query_that_a_later_one_has_overtaken_tells_its_age(shared_cluster: Cl
         wait_for_event(shared_cluster, "overtaken", lambda event: event.get("held_ns", 0) >= 5e9)
 
 
+def test_an_idle_executor_has_events_while_its_driver_speaks(shared_cluster: Cluster, tmp_path: Path) -> None:
+    """So a driver that is cut off from the peers is not taken for a lost one."""
+    program = tmp_path / "idle.py"
+    program.write_text("import pyspark, time; context = pyspark.SparkContext(); time.sleep(9999)")
+    with Spark(tmp_path, shared_cluster.environment, OLDER) as spark:
+        spark.submit("idle", "local-cluster[1,1,1024]", [program])
+        next_report(shared_cluster, "idle", lambda report: len(report["workers"]) == 3)
+        wait_for_event(shared_cluster, "idle", lambda event: event["ev"] == "wait" and event["worker"], time.time() + 3)
+
+
 def test_queries_that_keep_failing_are_no_rest(shared_cluster: Cluster, tmp_path: Path) -> None:
     program, settings = ROOT / "tests/data/spark/failing_queries.py", {"spark.holdup.objectives": "progress=3s"}
     with Spark(tmp_path, shared_cluster.environment, OLDER) as spark:

@@ -30,7 +30,7 @@ Endings after(int commands_status) {
 }
 
 TEST(Endings, ASupervisedRankIsToldOfAtOnceByItsOwnStatus) {
-  for (const Endings& endings : {Endings(), after(exited(1))}) {
+  for (const Endings& endings : {Endings(), after(exited(0))}) {
     EXPECT_EQ(endings.exit_of(rank(killed(SIGTERM)), kStart), termination);
     EXPECT_EQ(endings.exit_of(rank(exited(130)), kStart), termination);
     EXPECT_EQ(endings.exit_of(rank(exited(0)), kStart), success);
@@ -48,6 +48,51 @@ TEST(Endings, AParentThatFailsIsNotExcusedByStoppingItsWorkers) {
   Recorder orphan = rank(killed(SIGTERM));
   orphan.gone_at += 1s;
   EXPECT_EQ(after(exited(1)).exit_of(orphan, orphan.gone_at), failure);
+}
+
+Recorder told(int status, client::Exit exit) {
+  Recorder recorder = rank(status);
+  recorder.told = exit;
+  return recorder;
+}
+
+TEST(Endings, NorIsASupervisorThoughTheirStopsHaveBeenTold) {
+  for (const int status : {exited(1), exited(124), exited(137), killed(SIGKILL)}) {
+    EXPECT_EQ(after(status).exit_of(rank(killed(SIGTERM)), kStart), failure);
+    EXPECT_EQ(after(status).amended_exit(told(killed(SIGTERM), termination), kStart + 11min), failure);
+    EXPECT_EQ(after(status).amended_exit(told(killed(SIGTERM), termination), kStart + 1h), std::nullopt);
+    EXPECT_EQ(after(status).amended_exit(told(exited(0), success), kStart + 1s), failure);
+    EXPECT_EQ(after(status).amended_exit(told(exited(0), success), kStart + 1min), std::nullopt);
+    EXPECT_EQ(after(status).amended_exit(told(exited(1), failure), kStart), std::nullopt);
+  }
+  for (const int status : {exited(0), exited(143), killed(SIGINT)}) {
+    EXPECT_EQ(after(status).amended_exit(told(killed(SIGTERM), termination), kStart), std::nullopt);
+    EXPECT_EQ(after(status).amended_exit(told(killed(SIGKILL), failure), kStart), std::nullopt);
+  }
+}
+
+TEST(Endings, ACommandThatSaysItWasStoppedExcusesTheRanksThatItHadToKill) {
+  Endings endings;
+  endings.note_unseen_stop(kStart);
+  endings.note_commands_end(exited(1), kStart);
+  EXPECT_EQ(endings.exit_of(rank(killed(SIGTERM)), kStart), termination);
+  EXPECT_EQ(endings.amended_exit(told(killed(SIGTERM), termination), kStart), std::nullopt);
+  EXPECT_EQ(endings.amended_exit(told(killed(SIGKILL), failure), kStart), termination);
+  EXPECT_EQ(endings.amended_exit(told(killed(SIGSEGV), failure), kStart), std::nullopt);
+}
+
+TEST(Endings, ACommandThatDiesOfItsOwnSweepHasFailedOnlyWhatHadNotFinished) {
+  Endings endings;
+  endings.note_sweep(kStart);
+  Endings stopped = endings;
+  endings.note_commands_end(killed(SIGTERM), kStart);
+  EXPECT_EQ(endings.exit_of(rank(killed(SIGTERM)), kStart), failure);
+  EXPECT_EQ(endings.exit_of(rank(exited(0)), kStart), success);
+  EXPECT_EQ(endings.amended_exit(told(killed(SIGTERM), termination), kStart), failure);
+  EXPECT_EQ(endings.amended_exit(told(exited(0), success), kStart), std::nullopt);
+  stopped.note_stop_signal(SIGINT, kStart);
+  stopped.note_commands_end(killed(SIGTERM), kStart);
+  EXPECT_EQ(stopped.exit_of(rank(killed(SIGTERM)), kStart), termination);
 }
 
 TEST(Endings, WithNoStatusOfItsOwnAProcessEndsAsTheCommand) {

@@ -35,14 +35,40 @@ std::string_view bare(std::string_view text) {
   return is_quoted ? without(kBlanks, text.substr(1, text.size() - 2)) : text;
 }
 
+bool is_letter(char each) { return (each >= 'a' && each <= 'z') || (each >= 'A' && each <= 'Z'); }
+bool is_digit(char each) { return each >= '0' && each <= '9'; }
+
 bool is_name(std::string_view text) {
-  const auto is_letter = [](char each) { return (each >= 'a' && each <= 'z') || (each >= 'A' && each <= 'Z'); };
-  const auto may_follow = [&](char each) { return is_letter(each) || (each >= '0' && each <= '9') || each == '_'; };
+  const auto may_follow = [](char each) { return is_letter(each) || is_digit(each) || each == '_'; };
   return !text.empty() && is_letter(text[0]) && std::ranges::all_of(text, may_follow);
 }
 
-// A value goes on until the next name, so that no part of it is ever read alone. `stands_alone` says which words are
-// names even with no = after them.
+bool may_be_unit(std::string_view word) try {
+  return word.size() == 1 || word.starts_with('/') || word == "per" || parse_duration(fmt::format("1{}", word)) > 0;
+} catch (const Error&) {
+  return false;
+}
+
+// A comma ends an objective, unless more of its number or its unit follows.
+bool begins_objective(std::string_view word, std::string_view before_comma) {
+  const std::size_t sign = word.find_first_of("=<>:");
+  const std::string_view name = word.substr(0, sign);
+  const auto begins_it = [&](std::string_view measure) { return name.starts_with(measure); };
+  if (name == "for" || name == kNoObjectives || std::ranges::any_of(kMeasureNames, begins_it)) return true;
+  if (sign != word.npos && is_name(name)) return true;
+  return !before_comma.empty() && !is_digit(word.front()) && !(is_digit(before_comma.back()) && may_be_unit(word));
+}
+
+// A comma ends a label, unless it is within a number or quotes.
+bool begins_label(std::string_view word, std::string_view before_comma) {
+  if (before_comma.empty()) return false;
+  const std::string_view value = without(kBlanks, before_comma.substr(before_comma.find('=') + 1));
+  const bool is_quoted = (value.starts_with('"') || value.starts_with('\'')) && value.find(value[0], 1) == value.npos;
+  return !is_quoted && !(is_digit(before_comma.back()) && is_digit(word.front()));
+}
+
+// A value goes on until the next item, so that no part of it is ever read alone. `stands_alone` says which words begin
+// one even with no = after them. It is given the item so far if a comma follows that.
 std::vector<std::string_view> split_items(std::string_view text, auto stands_alone) {
   std::vector<std::string_view> items;
   for (std::size_t end = 0, begin = 0; (begin = text.find_first_not_of(kSeparators, end)) != text.npos;) {
@@ -50,7 +76,8 @@ std::vector<std::string_view> split_items(std::string_view text, auto stands_alo
     end = std::min(text.find_first_of(kSeparators, begin), text.size());
     const std::string_view word = text.substr(begin, end - begin), name = word.substr(0, word.find('='));
     const bool is_assigned = without(kBlanks, text.substr(begin + name.size())).starts_with('=');
-    if (items.empty() || (is_assigned && (follows_comma || is_name(name))) || stands_alone(name)) {
+    if (items.empty() || (is_assigned && (follows_comma || is_name(name))) ||
+        stands_alone(word, follows_comma ? items.back() : "")) {
       items.push_back(word);
     } else {
       items.back() = {items.back().begin(), word.end()};
@@ -117,12 +144,8 @@ void check_label(std::string_view name, std::string_view value) {
 Objectives parse_objectives(std::string_view text) {
   Objectives objectives;
   if (bare(text) == kNoObjectives) return objectives;
-  const auto is_term = [](std::string_view word) {
-    return word == "for" || word == kNoObjectives ||
-           std::ranges::any_of(kMeasureNames, [&](std::string_view name) { return word.starts_with(name); });
-  };
   bool has_for = false;
-  objectives.problems = read_items(text, is_term, [&](std::string_view name, std::string_view value) {
+  objectives.problems = read_items(text, begins_objective, [&](std::string_view name, std::string_view value) {
     if (name == "for") {
       objectives.for_windows = (duration_from(value, 0, "0s") + kWindowLength - 1) / kWindowLength;
       has_for = true;
@@ -140,8 +163,7 @@ Objectives parse_objectives(std::string_view text) {
 
 Labels parse_labels(std::string_view text) {
   Labels labels;
-  const auto never = [](std::string_view) { return false; };
-  labels.problems = read_items(text, never, [&](std::string_view name, std::string_view value) {
+  labels.problems = read_items(text, begins_label, [&](std::string_view name, std::string_view value) {
     check_label(name, value);
     if (labels.values.size() == kMaxLabels) throw Error(fmt::format("a job has at most {} labels", kMaxLabels));
     labels.values.emplace(name, value);

@@ -15,6 +15,8 @@ namespace {
 
 // The windows that were planned before an outage do not show it.
 constexpr std::uint32_t kOutageShowsWithin = 5;
+// A worker that its coordinator still answers has an event at least this often.
+constexpr WindowId kContactWithin = 15;
 
 // Returns whether any has lapsed, or its process is newly refused.
 bool update_promises(const RollCall& call, Run& run) {
@@ -51,22 +53,28 @@ class Signs {
       any_heard_ |= is_heard(id);
       any_stays_ |= stays(id);
       any_joins_ |= stays(id) && call.showings.at(id).known_until == kNever;
+      any_falls_silent_ |= !is_heard(id) && call.showings.at(id).closed_the_last;
     }
   }
 
   bool is_at_work() const { return is_at_work_; }
   bool any_heard() const { return any_heard_; }
   bool any_joins() const { return any_joins_; }
+  bool any_falls_silent() const { return any_falls_silent_; }
   bool has_events() const {
     return std::ranges::any_of(std::views::values(call_.fenced.segments),
                                [](const Delivered& each) { return std::ranges::max(each.events) > 0; });
   }
 
-  // Nothing while it is there. One that is silent beside workers with events is only cut off from the cluster.
+  // Nothing while it is there.
   std::optional<Fate> of_coordinator(WorkerId worker, const LatestLife& life) const {
     if (life.state == LifeState::ended) return Fate::over;
-    if (stays(life.source) || (life.state <= LifeState::expired && has_events())) return std::nullopt;
-    return of_life(worker, life, false);
+    return stays(life.source) ? std::nullopt : std::optional(of_life(worker, life, false));
+  }
+
+  // A coordinator that is silent beside workers that go on having events is only cut off from the cluster.
+  std::optional<Fate> of_gone_coordinator() const {
+    return is_at_work_ && call_.fenced.window <= run_.cut_off_until ? std::nullopt : run_.coordinators_fate;
   }
 
   Fate of_lives() const {
@@ -83,7 +91,10 @@ class Signs {
       return !is_heard(each.first) && !was_outlived(each.second.heard_until);
     };
     if (std::ranges::none_of(run_.sources, went_silent)) return if_ended;
-    return run_.should_run && !any_heard_ ? Fate::down : Fate::excused;
+    if (any_heard_) return Fate::excused;
+    if (run_.should_run) return Fate::down;
+    const auto is_untold = [&](const auto& each) { return went_silent(each) && !each.second.is_refused; };
+    return std::ranges::any_of(run_.sources, is_untold) ? Fate::vanished : Fate::excused;
   }
 
  private:
@@ -108,12 +119,12 @@ class Signs {
 
   const RollCall& call_;
   const Run& run_;
-  bool is_at_work_ = false, any_heard_ = false, any_stays_ = false, any_joins_ = false;
+  bool is_at_work_ = false, any_heard_ = false, any_stays_ = false, any_joins_ = false, any_falls_silent_ = false;
   Nanos last_ = 0;  // that any life ran
 };
 
 void follow_coordinator(const RollCall& call, const Signs& signs, Run& run) {
-  if (run.coordinators_fate && signs.any_joins()) run.coordinator.reset();  // so the job has been launched again
+  if (signs.of_gone_coordinator() && signs.any_joins()) run.coordinator.reset();  // so the job has been launched again
   std::optional<std::pair<Nanos, WorkerId>> latest;
   for (const Statement& statement : call.fenced.statements) {
     const auto source = statement.coordinated ? run.sources.find(statement.source) : run.sources.end();
@@ -123,17 +134,24 @@ void follow_coordinator(const RollCall& call, const Signs& signs, Run& run) {
   }
   if (latest) run.coordinator = latest->second;
   const auto life = run.coordinator ? run.lives.find(*run.coordinator) : run.lives.end();
+  bool is_only_silent = run.coordinator && run.cut_off_until != 0;
   if (life != run.lives.end()) {
     run.coordinators_fate = signs.of_coordinator(life->first, life->second);
-  } else if (!run.coordinator || signs.has_events()) {
+    is_only_silent = run.coordinators_fate && life->second.state <= LifeState::expired;
+  } else if (!run.coordinator || (signs.has_events() && !is_only_silent)) {
     run.coordinators_fate.reset();
+  }
+  if (!is_only_silent) {
+    run.cut_off_until = 0;
+  } else if (signs.has_events()) {
+    run.cut_off_until = call.fenced.window + kContactWithin;
   }
 }
 
-Fate fate_of_launch(const Signs& signs, const Run& run) {
-  if (run.coordinators_fate == Fate::down) return Fate::down;
+Fate fate_of_launch(const Signs& signs) {
+  if (signs.of_gone_coordinator() == Fate::down) return Fate::down;
   if (signs.is_at_work()) return Fate::none;
-  return run.coordinators_fate.value_or(signs.of_lives());
+  return signs.of_gone_coordinator().value_or(signs.of_lives());
 }
 
 }  // namespace
@@ -143,14 +161,16 @@ void decide_fate(RollCall& call) {
   const bool any_lapsed = update_promises(call, run);
   const Signs signs(call, run);
   // The sources and lives of a silent job expire one by one, and that changes nothing.
-  const bool has_news = signs.any_heard() || any_lapsed || !call.before.ordered_out.empty();
+  const bool has_news = signs.any_heard() || any_lapsed || call.is_amended || !call.before.ordered_out.empty();
   if (has_news) {
     run.should_run = std::ranges::any_of(run.sources, [&](const auto& source) {
       return source.second.should_run && !call.showings.at(source.first).departs;
     });
   }
   follow_coordinator(call, signs, run);
-  if (has_news || run.fate == Fate::none) run.fate = fate_of_launch(signs, run);
+  // Nor does it if more of them fall silent, unless the job was excused because those were there.
+  const bool is_open = run.fate == Fate::none || (run.fate == Fate::excused && signs.any_falls_silent());
+  if (has_news || is_open) run.fate = fate_of_launch(signs);
   analysis::WindowSpec& spec = call.result.spec;
   spec.fate = hear_manager(call, signs.is_at_work()).value_or(run.fate);
   spec.vanished = is_untold(spec.fate);

@@ -76,6 +76,7 @@ struct RollCall {
   Overlaps overlaps{fenced.window};
   bool any_analysed = false;
   bool manager_speaks = false;  // so the window has a report, and the job stays open
+  bool is_amended = false;      // how a life of the last analysed launch ended. That needs a report too
   // Those that sources state of a worker whose latest life is another's, the oldest source first.
   std::map<std::tuple<Nanos, SourceId, WorkerId>, LatestLife> rival_lives;
   std::map<std::size_t, cluster::Turnout> turnouts;                // by elastic run

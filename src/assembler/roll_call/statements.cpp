@@ -124,13 +124,27 @@ void note_execs(RollCall& call) {
   }
 }
 
-void stop_lives(Run& run, const Statement& stop, Nanos start) {
+// Returns whether any life has changed.
+bool stop_lives(Run& run, const Statement& stop, Nanos start) {
+  const LifeState told = stop.failed ? LifeState::failed : LifeState::terminated;
+  LatestLife* last_to_end = nullptr;
+  bool any_cut_short = false, any_changed = false;
   for (auto& [worker, life] : run.lives) {
-    if (life.source != stop.source || life.state == LifeState::ended) continue;
+    if (life.source != stop.source) continue;
+    if (life.state == LifeState::ended) {
+      if (last_to_end == nullptr || life.until > last_to_end->until) last_to_end = &life;
+      continue;
+    }
     // The launcher may have been slow, so any later time could outrank a successor's life.
     if (life.state == LifeState::running) life.until = std::max(life.until, start);
-    life.state = std::max(life.state, stop.failed ? LifeState::failed : LifeState::terminated);
+    const LifeState before = std::exchange(life.state, stop.amends() ? told : std::max(life.state, told));
+    any_changed |= life.state != before;
+    any_cut_short = true;
   }
+  // A process that fails between two tasks had more to do.
+  if (!stop.failed || any_cut_short || last_to_end == nullptr) return any_changed;
+  last_to_end->state = LifeState::failed;
+  return true;
 }
 
 // What closes a coordinator's window has each of its vouches that stood then. So it has dismissed those that it leaves
@@ -221,7 +235,17 @@ void hear_stops(RollCall& call) {
     showing.closed = false;
     showing.departs |= is_gone;
     Run& run = call.runs()[showing.run];
-    stop_lives(run, stop, call.start);
+    if (!stop.amends()) stop_lives(run, stop, call.start);
+  }
+  for (const Statement& stop : call.fenced.statements) {
+    const auto run = stop.amends() ? std::ranges::find(call.runs(), stop.launch, &Run::launch) : call.runs().end();
+    if (run == call.runs().end()) continue;
+    const auto showing = call.showings.find(stop.source);
+    if (showing != call.showings.end()) {
+      if (showing->second.closed && !showing->second.departs) continue;
+      showing->second.stopped = !stop.failed;
+    }
+    call.is_amended |= stop_lives(*run, stop, call.start) && run == call.runs().begin();
   }
 }
 

@@ -36,8 +36,11 @@ wire::Statement dated(wire::Statement statement, Nanos now) {
 std::vector<wire::Statement> last_statements(const Account& account, Exit exit, Nanos now, wire::SourceId speaker) {
   wire::Statement common = dated(account.identity, now);
   std::vector<wire::Statement> all;
-  for (const wire::SourceId source : account.sources) {
+  // What a source has said in its own goodbye is amended too.
+  const bool has_departed = account.was_told && account.sources.empty();
+  for (const wire::SourceId source : has_departed ? std::vector{account.identity.source} : account.sources) {
     wire::Statement stop = common;
+    if (account.was_told) stop.status = exit == Exit::failure ? wire::JobStatus::down : wire::JobStatus::stopped;
     stop.kind = exit == Exit::none ? wire::Statement::Kind::refusal : wire::Statement::Kind::stop;
     stop.source = source;
     stop.stopped_at = now;
@@ -138,7 +141,8 @@ Exit exit_with(int status) {
 }
 
 bool has_news(const Account& account, Exit exit) {
-  return !account.sources.empty() || !revised_lives(account, exit).empty();
+  const bool amends = account.was_told && account.identity.source != 0;
+  return amends || !account.sources.empty() || !revised_lives(account, exit).empty();
 }
 
 std::string tell_of_exit(const Account& account, Exit exit, std::chrono::steady_clock::time_point deadline) try {

@@ -19,6 +19,7 @@ struct Account {
   bool is_unanswered = false;   // by the cluster
   bool must_close = false;      // or even an exit with 0 is a failure
   bool hears_launcher = false;  // a library from before 0.7 takes any packet for a release
+  bool was_told = false;        // how it ended, so a further word amends that. Only the launcher sets this
 
   MSGPACK_DEFINE(job, cluster, credentials, identity, sources, lives, is_closed, is_unanswered, must_close,
                  hears_launcher)

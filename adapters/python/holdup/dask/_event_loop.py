@@ -10,6 +10,7 @@ import functools
 import itertools
 import os
 import threading
+import time
 from collections.abc import Callable
 
 from holdup import NO_OP, Job, Operator, Worker
@@ -22,6 +23,7 @@ STAND_IN = NUMBERS_PER_WORKER - 1  # the last stands for work that is not record
 TASK_CHANNEL, FIRST_CALL_CHANNEL = 0, 1
 CHORES = "event loop"  # its many brief duties, whose lengths say more of the wait for a core than of which they are
 _TELLING_EVERY_S = 0.25
+_CONTACT_EVERY_S = 4
 _RING_EVENTS = 16384  # Dask handles a few thousand tasks a second at most, and its workers' memory is limited
 
 
@@ -39,7 +41,7 @@ class EventLoop:
         self._pause = self._awaited = NO_OP
         self._resumptions = itertools.count()
         self.worker.set_thread(threading.get_native_id())
-        self.worker.wait()
+        self._wait()
         self._stop_watching_collections = watch_collections(job)
         self._stand_in: Worker | None = None
         guard.after_going_out.append(self._tell_of_going_out)
@@ -62,7 +64,17 @@ class EventLoop:
         self._activities.remove(op)
         if self._activities:
             self.worker.run(self._activities[-1])
-        elif self._awaited:
+        else:
+            self._wait()
+
+    def note_contact(self, *_: object) -> None:
+        """The scheduler has answered. While it is silent, only events tell its being cut off from its being lost."""
+        if not self._activities and time.monotonic() > self._waits_since + _CONTACT_EVERY_S:
+            self._wait()
+
+    def _wait(self) -> None:
+        self._waits_since = time.monotonic()
+        if self._awaited:
             self.worker.wait_for(self._pause, self._awaited)
         else:
             self.worker.wait()

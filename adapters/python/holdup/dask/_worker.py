@@ -74,6 +74,7 @@ class _Member:
         worker.stream_handlers.update({PEERS: self._note_peers, BATCH: self._receive_batch})
         surround(worker, "handle_stimulus", self._begin_stimulus, self._loop.end)
         surround(worker, "close", _note_failure)
+        surround(worker, "_update_latency", self._loop.note_contact)  # at the reply to each heartbeat
         if hasattr(worker.data, "slow_to_fast"):
             self._hook_spilling(worker.data)
         self._loop.keep_telling(self.threads.tell_frames)

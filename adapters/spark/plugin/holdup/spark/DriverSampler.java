@@ -21,6 +21,7 @@ final class DriverSampler implements Guard.Sampler {
   private final Job job;
   private final DriverTimeline timeline;
   private final ListenerQueue queue;
+  private final Executors executors;
   private final Frames frames = new Frames();
   private final Threads working = new Threads(WORKING);
   private final Threads compilers = Threads.compilers();
@@ -29,10 +30,11 @@ final class DriverSampler implements Guard.Sampler {
   private long readMs = System.currentTimeMillis();
   private long toldMs = readMs;
 
-  DriverSampler(Job job, DriverTimeline timeline, ListenerQueue queue) throws IOException {
+  DriverSampler(Job job, DriverTimeline timeline, ListenerQueue queue, Executors executors) throws IOException {
     this.job = job;
     this.timeline = timeline;
     this.queue = queue;
+    this.executors = executors;
     findPython();
   }
 
@@ -41,6 +43,7 @@ final class DriverSampler implements Guard.Sampler {
     timeline.sendOverdue();
     if (endsSlice) {
       queue.checkForGap();
+      executors.keepInContact();
       job.vital(Numbers.DRIVER, Sign.BACKLOG, timeline.backlog());
       timeline.arrears.ms(System.currentTimeMillis())
           .ifPresent(ms -> job.vital(Numbers.DRIVER, Sign.HELD_NS, ms * 1_000_000));

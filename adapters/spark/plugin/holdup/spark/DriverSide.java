@@ -38,7 +38,7 @@ final class DriverSide implements DriverPlugin {
       session.job.shouldRun();
       final ListenerQueue queue = new ListenerQueue(
           spark, new Listener(guard, timeline, executors, streams, context.conf().getInt("spark.task.cpus", 1)));
-      guard.keepSampling(new DriverSampler(session.job, timeline, queue));
+      guard.keepSampling(new DriverSampler(session.job, timeline, queue, executors));
       passedOn.putAll(settings);
     });
     return passedOn;

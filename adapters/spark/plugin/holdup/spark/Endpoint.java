@@ -8,9 +8,12 @@ import holdup.Worker;
  * cannot know which slot will take a task, and both ends of a message must be named. A message's seq is its task's id.
  */
 final class Endpoint {
+  private static final long QUIET_NS = 2_000_000_000L;
+
   final int number;
   private final Worker worker;
   private final int op;
+  private long passedAt;
 
   Endpoint(Session session, String executorId) {
     number = Numbers.endpoint(executorId);
@@ -28,5 +31,14 @@ final class Endpoint {
     then.recv(from, 0, taskId);
     then.send(to, 0, taskId);
     then.idle(op);
+    passedAt = time;
+  }
+
+  /** The driver has spoken. While it is silent, only events tell its being cut off from its being lost. */
+  synchronized void noteContact() {
+    final long time = worker.now() - Slot.MOST_DATED_BACK_NS;
+    if (time > passedAt + QUIET_NS) {
+      worker.at(time).idle(op);
+    }
   }
 }

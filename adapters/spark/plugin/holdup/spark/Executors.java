@@ -17,10 +17,13 @@ final class Executors {
   // Spark's events give the reason for a removal only in words.
   private static final Pattern ON_PURPOSE = Pattern.compile("killed by driver|decommission", Pattern.CASE_INSENSITIVE);
 
+  private static final long CONTACT_EVERY_NS = 5_000_000_000L;
+
   private final Job job;
   private final BooleanSupplier isStopping;
   private final Map<String, RpcEndpointRef> inboxes = new HashMap<>();
   private final Map<Integer, Map<Integer, String>> stagesOfJobs = new HashMap<>();
+  private long contactedNs = System.nanoTime();
 
   Executors(Job job, BooleanSupplier isStopping) {
     this.job = job;
@@ -47,6 +50,18 @@ final class Executors {
 
   synchronized void announce(int jobId, HashMap<Integer, String> stages) {
     stagesOfJobs.put(jobId, stages);
+    tellAll(stages);
+  }
+
+  /** See {@link Endpoint#noteContact}. */
+  synchronized void keepInContact() {
+    if (System.nanoTime() - contactedNs > CONTACT_EVERY_NS) {
+      contactedNs = System.nanoTime();
+      tellAll(new HashMap<>());
+    }
+  }
+
+  private void tellAll(HashMap<Integer, String> stages) {
     if (!isStopping.getAsBoolean()) {
       inboxes.values().forEach(inbox -> inbox.send(stages));
     }

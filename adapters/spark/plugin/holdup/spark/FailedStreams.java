@@ -3,7 +3,6 @@ package holdup.spark;
 import holdup.Manager;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.apache.spark.scheduler.SparkListenerEvent;
@@ -12,14 +11,16 @@ import org.apache.spark.sql.streaming.StreamingQueryListener.QueryStartedEvent;
 import org.apache.spark.sql.streaming.StreamingQueryListener.QueryTerminatedEvent;
 
 /**
- * Says that the application is down while one of its streaming queries has failed. A query with the same id or name
- * takes its place. One that keeps failing is back only once it has finished a batch, or has lasted a minute.
+ * Says that the application is down while one of its streaming queries has failed. A query with the same id or
+ * {@link StreamIdentity} takes its place. One that keeps failing is back only once it has finished a batch, or has
+ * lasted a minute.
  */
 final class FailedStreams {
   private static final long PROVEN_AFTER_NS = TimeUnit.MINUTES.toNanos(1);
 
   private static final class Stream {
     String name;
+    String identity;
     UUID run;
     int failures;  // since its last batch
     boolean runs;
@@ -55,12 +56,14 @@ final class FailedStreams {
   }
 
   private void started(QueryStartedEvent start) {
+    final String identity = StreamIdentity.of(start);
     final UUID before = byId.containsKey(start.id())
         ? start.id()
-        : byId.keySet().stream().filter(id -> !byId.get(id).runs && Objects.equals(byId.get(id).name, start.name()))
+        : byId.keySet().stream().filter(id -> !byId.get(id).runs && byId.get(id).identity.equals(identity))
             .findFirst().orElse(null);
     final Stream stream = before == null ? new Stream() : byId.remove(before);
     stream.name = start.name();
+    stream.identity = identity;
     stream.run = start.runId();
     stream.runs = true;
     stream.startedNs = System.nanoTime();

@@ -15,7 +15,7 @@ import org.apache.spark.executor.TaskMetrics;
  * its stage, nothing is recorded until the name comes, and then the run is dated back.
  */
 final class Slot {
-  private static final long MOST_DATED_BACK_NS = 100_000_000;
+  static final long MOST_DATED_BACK_NS = 100_000_000;
   private static final long NAMED_WITHIN_NS = 1_000_000_000;
 
   final int number;

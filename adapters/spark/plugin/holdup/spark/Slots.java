@@ -47,8 +47,11 @@ final class Slots {
     add();
   }
 
-  /** Takes encoded stages by their ids. */
+  /** Takes encoded stages by their ids. With none, the driver only says that it is there. */
   synchronized void learn(Map<?, ?> names) {
+    if (names.isEmpty() && endpoint != null) {
+      endpoint.noteContact();
+    }
     names.forEach((stage, name) -> stages.put(stage, Stage.decode(name.toString())));
     while (stages.size() > Math.max(NAMES_KEPT, names.size())) {
       stages.remove(stages.keySet().iterator().next());
