@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/socket.h>
 
+#include <algorithm>
+
 #include "base/standard_streams.hpp"
 
 namespace holdup::launcher {
@@ -16,11 +18,12 @@ Helper Helper::start(const std::function<void(Descriptor line, Descriptor kept)>
   helper.process = check_call(fork(), "start a process");
   if (helper.process != 0) return helper;
   try {
-    constexpr int kLine = STDERR_FILENO + 1, kKept = kLine + 1;
+    constexpr int kKept = kLine + 1;
     const int null = open("/dev/null", O_RDWR);
     for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) dup2(null, stream);
     kept = fcntl(kept < 0 ? null : kept, F_DUPFD, kKept);
     dup2(other_end.number(), kLine);
+    fcntl(kLine, F_SETFD, 0);
     dup2(kept, kKept);
     closefrom(kKept + 1);
     work(Descriptor(kLine), Descriptor(kKept));
@@ -28,6 +31,12 @@ Helper Helper::start(const std::function<void(Descriptor line, Descriptor kept)>
     _exit(1);
   }
   _exit(0);
+}
+
+std::vector<char*> pointers_to(std::vector<std::string>& words) {
+  std::vector<char*> pointers(words.size() + 1);
+  std::ranges::transform(words, pointers.begin(), [](std::string& word) { return word.data(); });
+  return pointers;
 }
 
 bool await_any(std::span<pollfd> all, std::optional<Clock::time_point> until) {

@@ -3,7 +3,6 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
-#include <algorithm>
 #include <csignal>
 #include <iostream>
 
@@ -18,9 +17,7 @@ constexpr std::chrono::seconds kReportPatience{2};
 constexpr int kCannotExecute = 126, kNotFound = 127;  // as in a shell
 
 [[noreturn]] void execute(std::vector<std::string> words) {
-  std::vector<char*> arguments(words.size() + 1);
-  std::ranges::transform(words, arguments.begin(), [](std::string& word) { return word.data(); });
-  execvp(arguments.front(), arguments.data());
+  execvp(words.front().c_str(), pointers_to(words).data());
   const int error = errno;
   std::cerr << "holdup: cannot run '" << words.front() << "': " << std::generic_category().message(error) << '\n';
   _exit(error == ENOENT ? kNotFound : kCannotExecute);
@@ -54,8 +51,7 @@ int launch(const std::vector<std::string>& arguments, std::size_t first) {
   if (arguments.at(first) == "--") ++first;
   const std::vector<std::string> words(arguments.begin() + static_cast<std::ptrdiff_t>(first), arguments.end());
   if (client::switched_on("HOLDUP_DISABLE")) execute(words);
-  std::size_t own_bytes = 0;
-  for (const std::string& word : std::span(arguments).first(first)) own_bytes += word.size() + 1;
+  Witness::serve_if_one(arguments, first);
   sigset_t all, mask_before;
   sigfillset(&all);
   sigprocmask(SIG_BLOCK, &all, &mask_before);
@@ -65,7 +61,7 @@ int launch(const std::vector<std::string>& arguments, std::size_t first) {
     const Descriptor signals(
         check_call(above_standard_streams(signalfd, -1, &all, SFD_NONBLOCK | SFD_CLOEXEC), "watch signals"));
     const ExitReporter reporter;
-    witness.emplace(std::span(program_invocation_name, own_bytes - 1));
+    witness.emplace(arguments, first);
     const pid_t launcher = getpid(), command = check_call(fork(), "start a process");
     if (command != 0) return watch(command, signals, reporter, witness);
     prctl(PR_SET_PDEATHSIG, SIGKILL);

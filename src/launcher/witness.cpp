@@ -1,12 +1,16 @@
 #include "launcher/witness.hpp"
 
+#include <dlfcn.h>
+#include <sys/auxv.h>
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 
 #include <algorithm>
+#include <bit>
 #include <csignal>
+#include <filesystem>
 
 #include "launcher/process.hpp"
 
@@ -16,6 +20,7 @@ namespace {
 // Nothing announces that a process has changed its group, or that a parent is suspended.
 constexpr std::chrono::milliseconds kFirstLook{5}, kLookEvery{250};
 constexpr std::chrono::seconds kAnswerPatience{5};
+constexpr const char *kName = "(witness)", *kCommandVariable = "HOLDUP_WITNESS_OF";
 constexpr int kRollCall = -1, kSuspending = -2;  // from the launcher, and the first is also the answer
 
 void say(const Descriptor& line, int word, pid_t process = 0) {
@@ -32,8 +37,6 @@ class Watch {
     sigset_t all;
     sigfillset(&all);
     const Descriptor signals(check_call(signalfd(-1, &all, SFD_NONBLOCK), "watch signals"));
-    // The command may not have been there for these.
-    for (signalfd_siginfo signal{}; read(signals.number(), &signal, sizeof signal) > 0;) continue;
     for (auto pause = kFirstLook;; pause = std::min(2 * pause, kLookEvery)) {
       std::array<pollfd, 2> both{{{line_.number(), POLLIN}, {signals.number(), POLLIN}}};
       await_any(both, Clock::now() + pause);
@@ -88,23 +91,48 @@ class Watch {
 };
 
 // So `pkill` finds the witness by the command's words, and not by the launcher's.
-void rename_self(std::span<char> own_words) {
-  constexpr std::string_view kName = "(witness)";
-  prctl(PR_SET_NAME, kName.data());
-  std::ranges::fill(own_words, ' ');
-  kName.copy(own_words.data(), own_words.size());
+void rename_self(const std::vector<std::string>& arguments, std::size_t first) {
+  std::size_t own_bytes = 0;
+  for (const std::string& word : std::span(arguments).first(first)) own_bytes += word.size() + 1;
+  prctl(PR_SET_NAME, kName);
+  std::fill_n(program_invocation_name, own_bytes - 1, ' ');
+}
+
+// `pidof` and `killall PATH` pick processes by their executable, which is then the loader. Returns if that fails.
+void run_again_through_loader(std::vector<std::string> arguments, pid_t command) {
+  Dl_info loader{};
+  std::error_code error;
+  arguments.front() = std::filesystem::read_symlink("/proc/self/exe", error);
+  if (error || dladdr(std::bit_cast<void*>(getauxval(AT_BASE)), &loader) == 0) return;
+  arguments.insert(arguments.begin(), kName);
+  setenv(kCommandVariable, std::to_string(command).c_str(), 1);
+  execv(loader.dli_fname, pointers_to(arguments).data());
 }
 
 }  // namespace
 
-Witness::Witness(std::span<char> own_words) {
+void Witness::serve_if_one(const std::vector<std::string>& arguments, std::size_t first) {
+  const char* const command = std::getenv(kCommandVariable);
+  if (command == nullptr) return;
+  rename_self(arguments, first);
+  Watch(Descriptor(Helper::kLine), getppid(), std::stoi(command)).run();
+  _exit(0);
+}
+
+Witness::Witness(const std::vector<std::string>& arguments, std::size_t first) {
   const pid_t launcher = getpid();
   try {
     helper_ = Helper::start([&](Descriptor line, Descriptor /*none*/) {
       prctl(PR_SET_PDEATHSIG, SIGKILL);
-      rename_self(own_words);
       pid_t command = 0;
-      if (recv(line.number(), &command, sizeof command, 0) > 0) Watch(std::move(line), launcher, command).run();
+      if (recv(line.number(), &command, sizeof command, 0) <= 0) return;
+      sigset_t all;
+      sigfillset(&all);
+      for (const timespec at_once{}; sigtimedwait(&all, nullptr, &at_once) > 0;)
+        continue;  // the command may have missed those
+      run_again_through_loader(arguments, command);
+      rename_self(arguments, first);
+      Watch(std::move(line), launcher, command).run();
     });
   } catch (const Error&) {
     return;  // then every signal is passed on

@@ -57,6 +57,16 @@ for table in "returns", "orders":
     start(table)
 time.sleep(9999)
 """
+SERVICE = """
+import contextlib, os, time
+from pyspark.sql import SparkSession
+
+spark = SparkSession.builder.getOrCreate()
+while True:
+    with contextlib.suppress(Exception):
+        spark.sql(f"SELECT assert_true(id >= {9 * os.path.exists('poison')}) FROM range(4)").collect()
+    time.sleep(0.5)
+"""
 PROGRAM = """
 import holdup, sys, time
 names = {"run": sys.argv[1], "program": sys.argv[1]}
@@ -163,6 +173,19 @@ def test_a_spark_application_pages_until_its_failed_query_starts_again(
         pager.await_page("The streaming query 'settle' has failed")
         (tmp_path / "poison").unlink()
         pager.await_quiet()
+
+
+def test_a_spark_service_is_down_while_all_its_batches_fail(cluster: Cluster, tmp_path: Path) -> None:
+    subprocess.run([ROOT / "adapters/spark/build"], check=True)
+    (tmp_path / "service.py").write_text(SERVICE)
+    with Spark(tmp_path, cluster.environment, "3.5.5") as spark:
+        spark.submit(JOB, "local[1]", ["service.py"])
+        await_work(cluster, JOB, 2)
+        (tmp_path / "poison").touch()
+        Pager(cluster, None).await_page("actions have all failed")
+        (tmp_path / "poison").unlink()
+        mended = time.time()
+        cluster.wait_for_report(JOB, lambda report: report["window"] > mended and "fate" not in report, PATIENCE_S)
 
 
 @pytest.mark.parametrize("version, difference", [("3.5.5", "plan"), ("4.1.2", "checkpoint")])

@@ -88,6 +88,14 @@ def test_a_signal_by_name_arrives_once(tmp_path: Path, by_own_words: bool) -> No
         assert count(launcher) == 1
 
 
+def test_a_signal_by_the_launchers_executable_arrives_once() -> None:
+    """As from `pidof`."""
+    with counter() as (launcher, _):
+        family = [launcher.pid, *descendants(launcher.pid)]
+        signal_all([pid for pid in reversed(family) if Path(f"/proc/{pid}/exe").samefile(BINARY)], COUNTED)
+        assert count(launcher) == 1
+
+
 def test_the_command_is_the_newest_process_with_its_words(tmp_path: Path) -> None:
     """So `pkill -n -f` finds it."""
     with counter(marker=str(tmp_path)) as (launcher, own):

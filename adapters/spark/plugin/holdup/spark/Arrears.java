@@ -12,10 +12,14 @@ import java.util.stream.LongStream;
 final class Arrears {
   // One failure may be of a step that the program can do without.
   private static final int LEAST_FAILURES = 2;
+  // A person at a notebook stops to mend what fails. A service goes on.
+  private static final int FAILURES_OF_A_SERVICE = 10;
+  private static final long LEAST_PAUSE_MS = 10_000;
   private static final long NEVER = Long.MAX_VALUE;
 
   final Map<String, Lag> lags = new ConcurrentHashMap<>();  // of the streaming queries that are alive, by their run
-  private int failures;
+  private long failures;
+  private long failedAtMs;
   private long failingSinceMs = NEVER;
   private long newestDoneMs;
   private long overtakenSinceMs = NEVER;
@@ -26,9 +30,17 @@ final class Arrears {
     newestDoneMs = Math.max(newestDoneMs, action.beganMs);
   }
 
-  synchronized void failed(Action action) {
-    failures = Math.min(failures + 1, LEAST_FAILURES);
+  synchronized void failed(Action action, long endMs) {
+    failures++;
+    failedAtMs = endMs;
     failingSinceMs = Math.min(failingSinceMs, action.beganMs);
+  }
+
+  /** Says so if many actions have failed in a row, until they pause for twice as long as they have on average. */
+  synchronized String trouble(long nowMs) {
+    final boolean goesOn = failures >= FAILURES_OF_A_SERVICE
+        && nowMs - failedAtMs <= Math.max(LEAST_PAUSE_MS, 2 * (failedAtMs - failingSinceMs) / (failures - 1));
+    return goesOn ? "The application's last " + failures + " actions have all failed." : null;
   }
 
   /** When each of the queries began that are still running. */

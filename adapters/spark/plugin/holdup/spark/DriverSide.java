@@ -33,7 +33,7 @@ final class DriverSide implements DriverPlugin {
       python = IS_CHILD_OF_PYTHON ? ParentProcess.watch() : null;
       timeline = new DriverTimeline(session);
       executors = new Executors(session.job, spark::isStopped);
-      streams = new FailedStreams(session);
+      streams = new FailedStreams(session, timeline.arrears);
       session.job.coordinate();
       session.job.shouldRun();
       final ListenerQueue queue = new ListenerQueue(

@@ -11,9 +11,9 @@ import org.apache.spark.sql.streaming.StreamingQueryListener.QueryStartedEvent;
 import org.apache.spark.sql.streaming.StreamingQueryListener.QueryTerminatedEvent;
 
 /**
- * Says that the application is down while one of its streaming queries has failed. A query with the same id or
- * {@link StreamIdentity} takes its place. One that keeps failing is back only once it has finished a batch, or has
- * lasted a minute.
+ * Says that the application is down while one of its streaming queries has failed, or all its actions keep failing.
+ * A query with the same id or {@link StreamIdentity} takes a failed one's place. One that keeps failing is back only
+ * once it has finished a batch, or has lasted a minute.
  */
 final class FailedStreams {
   private static final long PROVEN_AFTER_NS = TimeUnit.MINUTES.toNanos(1);
@@ -28,11 +28,13 @@ final class FailedStreams {
   }
 
   private final Session session;
+  private final Arrears arrears;
   private final Map<UUID, Stream> byId = new LinkedHashMap<>();
   private Manager manager;
 
-  FailedStreams(Session session) {
+  FailedStreams(Session session, Arrears arrears) {
     this.session = session;
+    this.arrears = arrears;
   }
 
   synchronized void on(SparkListenerEvent event) {
@@ -45,6 +47,14 @@ final class FailedStreams {
       if (stream != null && stream.runs) {
         stream.failures = 0;
       }
+    }
+  }
+
+  synchronized void speakIfDown() {
+    if (manager == null && (arrears.trouble(System.currentTimeMillis()) != null
+        || byId.values().stream().anyMatch(stream -> stream.failures > 0))) {
+      manager = new Manager(session.name, () -> session.options, this::trouble, this::close);
+      manager.start();
     }
   }
 
@@ -79,10 +89,7 @@ final class FailedStreams {
     stream.runs &= !stream.run.equals(end.runId());
     if (end.exception().isDefined()) {
       stream.failures++;
-      if (manager == null) {
-        manager = new Manager(session.name, () -> session.options, this::trouble, this::close);
-        manager.start();
-      }
+      speakIfDown();
     } else if (!stream.runs) {
       byId.remove(end.id());
     }
@@ -98,6 +105,6 @@ final class FailedStreams {
         return query + " has failed, and has not been started again.";
       }
     }
-    return null;
+    return arrears.trouble(System.currentTimeMillis());
   }
 }

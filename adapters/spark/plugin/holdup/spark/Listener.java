@@ -176,7 +176,8 @@ final class Listener extends SparkListener {
       timeline.output(action, endMs);
       timeline.arrears.succeeded(action);
     } else if (action != null && !succeeded) {
-      timeline.arrears.failed(action);
+      timeline.arrears.failed(action, endMs);
+      failedStreams.speakIfDown();
     }
     noteQueries();
   }
