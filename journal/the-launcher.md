@@ -27,7 +27,7 @@ A signal does not say to whom else it was sent. A witness in the command's proce
 
 Giving the command a group of its own was rejected again: it does nothing against systemd, and takes the terminal from the rest of a pipeline.
 
-**What is left.** A sweep that takes over 0.2 s, or that names just the launcher and the command, still doubles. One that picks processes by their executable, as `pidof` does, finds the witness and not the command, so the command gets nothing.
+**What is left.** A sweep that takes over 0.2 s, or that names just the launcher and the command, still doubles. One that picked processes by their executable found the witness and not the command, which [is mended](bugs/2116-2094-a-bad-label-and-the-witness.md).
 
 ## Job control
 
@@ -50,7 +50,7 @@ Never waiting loses the word in any container, where the launcher's exit kills t
 | YARN | SIGTERM, and SIGKILL 250 ms later. | `YarnConfiguration` |
 | the kubelet | SIGTERM to the first process, and SIGKILL after the grace, also for a failed liveness probe. | recalled, and not checked against its source |
 
-Three endings cannot be told apart from inside. YARN's kill for memory and a failed liveness probe are the same signals as an operator's stop. A SIGTERM to `srun` is the same as the loss of the machine. A SIGTERM to torchrun's own id that every rank ignores is the same as a kill for memory.
+Three endings cannot be told apart from inside. YARN's kill for memory and a failed liveness probe are the same signals as an operator's stop. A SIGTERM to `srun` is the same as the loss of the machine. A SIGTERM to torchrun's own id that every rank ignores seemed the same as a kill for memory, until [torchrun was asked](#a-word-that-can-be-amended).
 
 I first took mpirun's second Ctrl-C for a SIGKILL, as the tester had, and excused only that. The script still paged, and `strace` showed the SIGPIPE. Excusing every end after its SIGCONT would hide `MPI_Abort`, so the rule is that mpirun has also gone.
 
@@ -64,6 +64,27 @@ Telling of torchrun's stops at once was not enough: the judge still counted thre
 
 - When one rank is stopped, the next may fail on its closed connection. So the first rank to go decides for its launch.
 - A Python parent that crashes stops its children with SIGTERM and exits with 1, exactly as torchrun does when it is stopped. They differ in that torchrun handles SIGTERM, which `/proc` shows. A parent that handles SIGTERM and also crashes in that way still reads as a stop.
+
+## A word that can be amended
+
+The rule above excused too much (2113): any EXIT trap makes bash handle SIGTERM. Now a command's failure is a failure, unless a signal came from outside it. Two things were needed to keep the fixes of 1810.
+
+**A rank's stop is still told at once,** or each rescale would count as a crash. So the launcher must be able to take it back.
+
+| option | result |
+|---|---|
+| Hold the word until the command ends or launches again | The job is down meanwhile, and a growing job's rendezvous add up to a page. torchrun may also try for ten minutes. |
+| Speak as the job's manager | That word is about a launch and not a process. It would stand for a minute against a relaunch with the same `run`. |
+| Restate the lives, as for an end that is taken back | `terminated` outranks `failed`, and the launcher has lives only of a closed handle. |
+| A second stop for the same source, marked by its `status` | Chosen. It cannot touch another process's lives, needs no new field, and works both ways. It opens a closed job, as a manager's word does. A 0.6.0 peer should take it for the stop of a source that has left, which was not run. |
+
+**torchrun's own id.** Stopped by it or failing, torchrun sends its ranks SIGTERM and exits with 1. But it writes its exception to `TORCHELASTIC_ERROR_FILE`, which is its documented word to a scheduler, and that names the signal and its own id. This also excuses ranks that it had to kill after 30 s. My first thought was to believe any such file, but under `timeout` or an EXIT trap torchrun has been signalled too. So it counts only if the id is the command's. A memfd would have needed no directory, but torchrun removes the file before it copies a rank's error there.
+
+**`trap 'kill 0' EXIT`** kills the script, so its status is lost whether it failed or not. Calling that a failure would page every healthy run of such a script. So only the processes that the sweep cut short have failed.
+
+**What stays.** A SIGTERM to `srun` is SIGKILL for the whole step, with the launcher, so it pages like a lost machine. YARN's kill for memory and the kubelet's (1808) are signals from outside, like every ordinary stop there. Paging for them would page every stop under those managers.
+
+Run once each with real torchrun: SIGTERM or SIGHUP to its own id, also after a script's `exec` and with ranks that ignore it, paged nobody. A lost store, `timeout` and a SIGTERM to one rank paged. So did a script that failed 75 s after it had stopped its job.
 
 ## What was run
 

@@ -19,5 +19,4 @@ The author of each fix (a model) recorded these. Each has a number of its own, a
 | 2096 | A slow link or lost packets have no worker's share of the path, so the rule that puts a hot key before noisy machines does not help them. | [1861](1861-a-noisy-machine-before-a-hot-key.md) |
 | 2097 | A first start gets 30 s before the JobManager says that the job is down. | [2004](2004-a-slow-start-was-a-failure.md) |
 | 2098 | Windows in which two holders restarted need all three. The 0.6 library does not pace its backlog. | [1833](../inherited-seats.md#what-it-costs), [1834](../waiting-for-a-backlog.md) |
-| 2099 | The fix ends the rest between failing batches, which only an objective turns into a page. For tasks that never get a worker, the last live run paged for Spark and not for Dask, and the change that followed was not run live. | [1920](1920-failing-batches-meet-objectives.md), [1922](1922-dask-with-no-worker-is-all-clear.md) |
 | 2112 | The busiest peer sets the limit, so `Admission.KeepsTheAdmittedJobsOnTime*` admits six jobs where eight fit. At this seed that is a regression from 0.6. The bound is now an expected failure at the same seed. For a few commits it chose a seed that passed, which hid the bug. It fails at about half of all seeds, and a later check of it at one or two in ten, which is not traced. Others fail too: `FullCells.LeaveRefusedJobs*` at 2 of 10, and `BehindABacklog.ThePresentGoesFirst*` at 2 to 4 of 12. So any change to the simulation's timing can fail the gate. `simulate --successors 11` once crashed in `Faults::cut_off_for_good`, which was not traced. | [admission](../admission.md) |

@@ -2,14 +2,12 @@
 
 Two testers, both models, tried other forms of the bugs that had just been fixed. Most of what they found was caused by those fixes. Their notes and scripts are in [second-look.tar.gz](../unlanded/second-look.tar.gz). Run the scripts from the root of a built checkout.
 
+[2113](2113-a-failed-job-read-as-stopped.md), [2114](2114-killed-between-tasks-and-unnamed-queries.md), [2115](2115-a-coordinator-that-was-only-cut-off.md) and [2116](2116-2094-a-bad-label-and-the-witness.md) have since been fixed.
+
 ## Open
 
 | bug | cause | script |
 |---|---|---|
-| 2113 | The fix of 1810 lets a supervised rank's SIGTERM excuse the command's failure, though no stop signal was seen. The rank's word is told at once, so mending it needs a word that can be amended. A SIGTERM to torchrun's own id looks the same as its loss of the store. With `timeout`, the witness takes the command's own signal to its group for a stop. No fix was tried. | `endings.py 'only=rendezvous\|trap\|timeout'` |
-| 2114 | `of_lives` gives `excused`, which `presence_of` exempts from the rule for objectives, as it must for a refused job. The two need different fates. `FailedStreams.started` takes two missing names for the same name. | `endings.py only=between`, `spark_dead_query_*.py` |
-| 2115 | `of_coordinator` takes a silent coordinator for cut off only if the workers have events in that very window. | `endings.py only=dask_cut` |
-| 2116 | `split_items` joins a word after a comma to the value before it, for 1806, even if it begins with a letter. The witness is newer than the command and has its words. | `one_bad_item_*.py`, `launcher_loses_a_sigterm.py` |
 | 2117 | In `next_step`, the newcomer makes both survivors show the new certificate while their etcd trusts only the old authority. That is in 0.6.0 too. `may_have_unseen_seals` stays true while a dead peer's record has format 5, and the grace runs out meanwhile. | `rotation_beside_a_dead_member.py`, `upgrade_under_load.py peers=4 dead=12` |
 | 2118 | `with_fetches_as_input` turns every outside wait of a caught-up source into a wait for input, and the fix of 1815 then excuses it. Counting a long run as work in `only_lacks_input` changed nothing, as the wait is no run by then. It needs the past to remember in which operator the source reads. | `streams.py only=db-chained` |
 

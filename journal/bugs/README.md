@@ -60,18 +60,15 @@ An expected failure passes while its bug shows, and fails once the bug is fixed.
 | | **A missing page** | | |
 | 1303 | A job that dies as a whole during an outage of the cluster only warns. A killed PyTorch, Dask or MPI job pages only under `holdup run`. | `Ending.AHostThatIsLostDuringAnOutage*` | [whether to page](../whether-to-page.md) |
 | 2118 | A worker that reads its own input and then hangs on an outside system does not page if the last backlog that it told was 0. 0.6.0 paged for a lone one. | none yet | [2113](2113-2121-a-second-look-at-the-fixes.md) |
-| 2113 | A failed job reads as stopped on purpose if something above it handles SIGTERM and stops it: torchrun that loses its rendezvous store, a script with an EXIT trap, or `timeout`. 0.6.0 paged for these. | `test_a_script_that_stops_its_job_*` (soak) | [2113](2113-2121-a-second-look-at-the-fixes.md) |
-| 2114 | A job with objectives that is killed while it has no worker open only warns, where 0.6.0 paged. A failed Spark query with no name is forgotten when another with no name starts. | none yet | [2113](2113-2121-a-second-look-at-the-fixes.md) |
 | 1808 | A kill by YARN for memory, or by the kubelet for a failed liveness probe, reads as a stop on purpose. | `test_a_kill_for_memory_by_yarn_pages` (soak) | [1808](1808-launcher-was-not-shipped.md) |
 | 1064, 1242 | A failure after a job's close can read as a clean end, as can that of a PySpark program before Linux 6.15. | `test_a_failure_after_the_close_*` (soak) | [how a process ends](../how-a-process-ends.md) |
-| 2099 | A Spark service whose batches all fail pages only if it has objectives, and a tenth of its reports are all-clears. A Dask job that never gets a worker did not page in its last run. | none yet | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
 | 2107 | A gradual slowdown does not page unless one stage or machine accounts for it. Nor does repeated work, or a fault in a stream's first 20 s. | none yet | [2100](2100-2111-older-bugs-that-had-no-number.md) |
 | 2108 | A C++ worker that a destructor leaves on the heap can end cleanly during a second exception. | none yet | [2100](2100-2111-older-bugs-that-had-no-number.md) |
 | | **A needless page** | | |
 | 1814 | PyTorch pages at a long first validation through a frozen encoder, and at a long first save if it gathers tensors as objects. | two in `test_open_torch.py` (soak) | [1814](1814-1851-1863-pytorch.md) |
 | 1185 | A rank's unmarked saves count as harm the first time, and each time if they are not punctual. | `test_a_ranks_first_unmarked_save_*` | [needless pages](../needless-pages.md) |
-| 1810 | A SIGTERM or SIGHUP to `srun` pages, as does one to torchrun's own id that all its ranks ignore. | `test_a_supervisor_that_fails_after_stopping_its_child` | [the launcher](../the-launcher.md) |
-| 2115 | An idle Dask cluster pages if only its scheduler is cut off from the peers, which it did not in 0.6.0. | none yet | [2113](2113-2121-a-second-look-at-the-fixes.md) |
+| 1810 | A SIGTERM or SIGHUP to `srun` pages, as does one to the id of a process that then stops the job and fails, such as a torchrun within a script. | `test_a_stop_that_only_a_supervisor_within_a_script_sees_*` (soak) | [the launcher](../the-launcher.md) |
+| 2190 | A Dask or Spark job pages if its coordinator is cut off from the peers just as its work runs out, and the coordinator is called silent. 0.6.0 does the same. | none yet | [2115](2115-a-coordinator-that-was-only-cut-off.md) |
 | 2109 | A flat-out stream pages if it first slows down by its own nature after 20 s. So can a job that is stopped while only its own network is down. | none yet | [2100](2100-2111-older-bugs-that-had-no-number.md) |
 | 2090 | A job with the 0.6 library pages if it misses a change of authority. | none yet | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
 | 2086 | A short job once paged for 7 s after a fleet's restore. | none yet | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
@@ -108,14 +105,13 @@ An expected failure passes while its bug shows, and fails once the bug is fixed.
 | | **Harm to the job** | | |
 | 1851 | A model that calls itself over about 250 deep dies of `RecursionError` under the PyTorch adapter. | `test_a_deeply_recursive_model_trains` (soak) | [1814](1814-1851-1863-pytorch.md) |
 | 317 | The PyTorch adapter has never run on a GPU. By reading, it can crash FSDP at its exit under PyTorch 2.10 to 2.12. | none yet | [1814](1814-1851-1863-pytorch.md) |
-| 2094 | Under `holdup run`, a signal arrives twice if a sweep of the processes takes over 0.2 s, and not at all if it picks them by executable. | none yet | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
+| 2094 | Under `holdup run`, a signal arrives twice if a sweep of the processes takes over 0.2 s. | none yet | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
 | 1120 | A standard stream that the job closed looks open after `holdup_open`. | `test_a_closed_stream_is_reopened_under_its_number` | [1120](1120-closed-standard-streams.md) |
 | 1244, 316 | Very short Dask tasks can take 60% longer, and short Spark queries 13%. | none yet | [1244](1244-measuring-dask-records.md) |
 | | **Installing and operating** | | |
 | 2080 | A peer on an empty disk can join the wrong cell for good, if one of its `--founders` has since moved there. | `test_a_replaced_peer_joins_its_own_cell_*` (soak) | [1844](1844-1845-2080-2083-cells-and-names.md) |
 | 2081 | The `give-up` that `status` advises is refused at another cell, and reports stay stopped. | `test_another_cell_takes_the_give_up_*` (soak) | [1844](1844-1845-2080-2083-cells-and-names.md) |
 | 2110 | Cells never forget a name and cannot be removed. A duplicate name leaves them Degraded for good, and a job waits for its own full cell though another has room. | none yet | [2100](2100-2111-older-bugs-that-had-no-number.md) |
-| 2116 | A malformed label or objective after a comma is refused together with the good one before it, which 0.6.0 kept. `pkill -n` signals the launcher's helper process, and not the job. | none yet | [2113](2113-2121-a-second-look-at-the-fixes.md) |
 | 2117 | After `--rotate all` beside a dead member, its return or replacement stops the ledger for about 12 s. An upgrade beside a dead peer costs each job two seconds of events that were not yet acknowledged. | none yet | [2113](2113-2121-a-second-look-at-the-fixes.md) |
 | 2091 | A peer cannot restart while its certificates are refused. With no `/dev/shm`, or a very long host name, etcd does not try new ones first. | `test_a_peer_restarts_with_the_certificate_*` (soak) | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
 | 58 to 61, 2111 | Without credentials, any local user can administer the cluster. With them, all jobs share one token, any certificate of the authority can pose as a peer, and a revoked token's open stream goes on. | `test_a_revoked_tokens_stream_ends` (soak) | [2100](2100-2111-older-bugs-that-had-no-number.md) |

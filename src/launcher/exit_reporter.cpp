@@ -51,12 +51,13 @@ class Reporter {
   Reporter(Descriptor launcher, Descriptor listener, const ErrorFile& error_file)
       : launcher_(std::move(launcher)), listener_(std::move(listener)), error_file_(error_file) {}
 
-  void run() {
+  void run(pid_t witness) {
     while (!has_ended_) {
       listen(next_change());
       std::erase_if(tellings_, std::mem_fn(&Telling::is_over));
       if (!has_ended_) tell_what_is_known();
     }
+    if (witness != 0) kill(witness, SIGKILL);
     while (listen(Clock::now())) continue;
     const Clock::time_point ended = Clock::now();
     if (error_file_.tells_of_stop(command_)) endings_.note_unseen_stop(ended);
@@ -65,6 +66,7 @@ class Reporter {
     leave_at_sigterm();
     tell_what_is_known();
     amend(ended);
+    if (witness != 0) waitpid(witness, nullptr, 0);
     if (endings_.commands_exit() != Exit::failure) {
       for (const Handle& handle : handles_) shutdown(handle.connection.number(), SHUT_WR);
     }
@@ -230,7 +232,8 @@ class Reporter {
   }
 
   void amend(Clock::time_point now) {
-    for (const Recorder& recorder : told_) {
+    for (Recorder& recorder : told_) {
+      if (now - recorder.gone_at > kEndingTakes) recorder.account.lives.clear();
       if (const std::optional<Exit> exit = endings_.amended_exit(recorder, now))
         tell(recorder.account, *exit, is_first_process() || is_worth_awaiting(recorder.account, *exit, false));
     }
@@ -297,7 +300,7 @@ void allow_all_descriptors() {
 
 }  // namespace
 
-ExitReporter::ExitReporter() {
+ExitReporter::ExitReporter(Witness& witness) {
   std::random_device random;
   name_ = "holdup-run-" + std::to_string(random()) + '-' + std::to_string(random());
   const client::LauncherAddress address(name_);
@@ -305,12 +308,14 @@ ExitReporter::ExitReporter() {
       check_call(above_standard_streams(socket, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0), "make a socket"));
   check_call(bind(listener.number(), address.get(), address.size), "bind a socket");
   check_call(listen(listener.number(), SOMAXCONN), "listen on a socket");
-  const auto serve = [this](Descriptor line, Descriptor kept) {
+  if (!helper_.start()) return;
+  const pid_t witness_id = witness.start();
+  const auto serve = [&](Descriptor line, Descriptor kept) {
     setsid();
     allow_all_descriptors();
-    Reporter(std::move(line), std::move(kept), error_file_).run();
+    Reporter(std::move(line), std::move(kept), error_file_).run(witness_id);
   };
-  helper_ = Helper::start(serve, listener.number());
+  helper_.serve(serve, listener.number());
 }
 
 void ExitReporter::introduce() const {

@@ -9,14 +9,15 @@
 #include <string>
 
 #include "launcher/error_file.hpp"
-#include "launcher/helper.hpp"
+#include "launcher/witness.hpp"
 
 namespace holdup::launcher {
 
 class ExitReporter {
  public:
-  // All signals must be blocked. Forks, so the caller must have no other thread. Throws Error.
-  ExitReporter();
+  // All signals must be blocked. Forks, so the caller must have no other thread. It is the witness's parent, and
+  // ends that with the command. Throws Error.
+  explicit ExitReporter(Witness& witness);
 
   // Sets the variables by which the command's processes reach it.
   void introduce() const;

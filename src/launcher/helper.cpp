@@ -9,20 +9,27 @@
 
 namespace holdup::launcher {
 
-Helper Helper::start(const std::function<void(Descriptor line, Descriptor kept)>& work, int kept) {
+Helper::Helper() {
   const StandardStreamsReserved reserved;
   std::array<int, 2> ends{};
   check_call(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "make a socket");
-  Helper helper{0, Descriptor(ends[0])};
-  const Descriptor other_end(ends[1]);
-  helper.process = check_call(fork(), "start a process");
-  if (helper.process != 0) return helper;
+  line = Descriptor(ends[0]);
+  far_end = Descriptor(ends[1]);
+}
+
+bool Helper::start() {
+  process = check_call(fork(), "start a process");
+  if (process != 0) far_end = Descriptor();
+  return process == 0;
+}
+
+void Helper::serve(const std::function<void(Descriptor line, Descriptor kept)>& work, int kept) const {
   try {
     constexpr int kKept = kLine + 1;
     const int null = open("/dev/null", O_RDWR);
     for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) dup2(null, stream);
     kept = fcntl(kept < 0 ? null : kept, F_DUPFD, kKept);
-    dup2(other_end.number(), kLine);
+    dup2(far_end.number(), kLine);
     fcntl(kLine, F_SETFD, 0);
     dup2(kept, kKept);
     closefrom(kKept + 1);

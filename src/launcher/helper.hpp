@@ -16,16 +16,20 @@ namespace holdup::launcher {
 
 using Clock = std::chrono::steady_clock;
 
-// A child process with a line to its parent, which keeps the bounds of packets.
+// A process with a line to the launcher, which keeps the bounds of packets.
 struct Helper {
-  static constexpr int kLine = 3;  // the line's number in the child
+  static constexpr int kLine = 3;  // the line's number in that process
 
-  // `work` gets the line and then `kept`. It has no other file, so whoever reads the command's output need not wait for
-  // it. Forks, so the caller must have no other thread. Throws Error.
-  static Helper start(const std::function<void(Descriptor line, Descriptor kept)>& work, int kept = -1);
+  // Makes the line. Throws Error.
+  Helper();
+  // Forks, so the caller must have no other thread. Returns true in the new process. Throws Error.
+  bool start();
+  // In the new process. `work` gets the line and then `kept`. It has no other file, so whoever reads the command's
+  // output need not wait for it.
+  [[noreturn]] void serve(const std::function<void(Descriptor line, Descriptor kept)>& work, int kept = -1) const;
 
   pid_t process = 0;
-  Descriptor line;
+  Descriptor line, far_end;
 };
 
 // For `exec`.

@@ -35,12 +35,12 @@ bool is_interrupted(const Descriptor& signals) {
   return false;
 }
 
-int watch(pid_t command, const Descriptor& signals, const ExitReporter& reporter, std::optional<Witness>& witness) {
+int watch(pid_t command, const Descriptor& signals, const ExitReporter& reporter, Witness& witness) {
   reporter.note_start(command);
-  witness->stand_beside(command);
-  const int status = StandIn(command, signals, reporter, *witness).await_exit();
-  witness.reset();
-  is_interrupted(signals);  // those were the command's to handle
+  witness.stand_beside(command);
+  const int status = StandIn(command, signals, reporter, witness).await_exit();
+  witness.take_sightings(true);  // it may still have a Ctrl-C to share
+  is_interrupted(signals);       // those were the command's to handle
   complain(reporter.report(status, kReportPatience));
   return end_like(WIFEXITED(status) && is_interrupted(signals) ? W_EXITCODE(0, SIGINT) : status);
 }
@@ -56,19 +56,18 @@ int launch(const std::vector<std::string>& arguments, std::size_t first) {
   sigfillset(&all);
   sigprocmask(SIG_BLOCK, &all, &mask_before);
   const sighandler_t on_child_before = std::signal(SIGCHLD, SIG_DFL);
-  std::optional<Witness> witness;  // the command must not destroy its copy
   try {
     const Descriptor signals(
         check_call(above_standard_streams(signalfd, -1, &all, SFD_NONBLOCK | SFD_CLOEXEC), "watch signals"));
-    const ExitReporter reporter;
-    witness.emplace(arguments, first);
+    Witness witness(arguments, first);
+    const ExitReporter reporter(witness);
+    witness.await_start();
     const pid_t launcher = getpid(), command = check_call(fork(), "start a process");
     if (command != 0) return watch(command, signals, reporter, witness);
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     if (getppid() != launcher) std::raise(SIGKILL);
     reporter.introduce();
   } catch (const Error& error) {  // the job matters more than the word of its end
-    witness.reset();
     complain(error.what());
   }
   std::signal(SIGCHLD, on_child_before);

@@ -5,12 +5,12 @@
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
-#include <sys/wait.h>
 
 #include <algorithm>
 #include <bit>
 #include <csignal>
 #include <filesystem>
+#include <sstream>
 
 #include "launcher/process.hpp"
 
@@ -20,7 +20,7 @@ namespace {
 // Nothing announces that a process has changed its group, or that a parent is suspended.
 constexpr std::chrono::milliseconds kFirstLook{5}, kLookEvery{250};
 constexpr std::chrono::seconds kAnswerPatience{5};
-constexpr const char *kName = "(witness)", *kCommandVariable = "HOLDUP_WITNESS_OF";
+constexpr const char *kName = "(witness)", *kIdsVariable = "HOLDUP_WITNESS_OF";
 constexpr int kRollCall = -1, kSuspending = -2;  // from the launcher, and the first is also the answer
 
 void say(const Descriptor& line, int word, pid_t process = 0) {
@@ -90,6 +90,12 @@ class Watch {
   bool are_both_suspended_ = false;
 };
 
+void forget_pending_signals() {
+  sigset_t all;
+  sigfillset(&all);
+  for (const timespec at_once{}; sigtimedwait(&all, nullptr, &at_once) > 0;) continue;
+}
+
 // So `pkill` finds the witness by the command's words, and not by the launcher's.
 void rename_self(const std::vector<std::string>& arguments, std::size_t first) {
   std::size_t own_bytes = 0;
@@ -99,51 +105,46 @@ void rename_self(const std::vector<std::string>& arguments, std::size_t first) {
 }
 
 // `pidof` and `killall PATH` pick processes by their executable, which is then the loader. Returns if that fails.
-void run_again_through_loader(std::vector<std::string> arguments, pid_t command) {
+void run_again_through_loader(std::vector<std::string> arguments) {
   Dl_info loader{};
   std::error_code error;
   arguments.front() = std::filesystem::read_symlink("/proc/self/exe", error);
   if (error || dladdr(std::bit_cast<void*>(getauxval(AT_BASE)), &loader) == 0) return;
   arguments.insert(arguments.begin(), kName);
-  setenv(kCommandVariable, std::to_string(command).c_str(), 1);
   execv(loader.dli_fname, pointers_to(arguments).data());
 }
 
 }  // namespace
 
 void Witness::serve_if_one(const std::vector<std::string>& arguments, std::size_t first) {
-  const char* const command = std::getenv(kCommandVariable);
-  if (command == nullptr) return;
+  const char* const ids = std::getenv(kIdsVariable);
+  if (ids == nullptr) return;
+  pid_t launcher = 0, command = 0;
+  std::istringstream(ids) >> launcher >> command;
   rename_self(arguments, first);
-  Watch(Descriptor(Helper::kLine), getppid(), std::stoi(command)).run();
+  Watch(Descriptor(Helper::kLine), launcher, command).run();
   _exit(0);
 }
 
-Witness::Witness(const std::vector<std::string>& arguments, std::size_t first) {
-  const pid_t launcher = getpid();
-  try {
-    helper_ = Helper::start([&](Descriptor line, Descriptor /*none*/) {
-      prctl(PR_SET_PDEATHSIG, SIGKILL);
-      pid_t command = 0;
-      if (recv(line.number(), &command, sizeof command, 0) <= 0) return;
-      sigset_t all;
-      sigfillset(&all);
-      for (const timespec at_once{}; sigtimedwait(&all, nullptr, &at_once) > 0;)
-        continue;  // the command may have missed those
-      run_again_through_loader(arguments, command);
-      rename_self(arguments, first);
-      Watch(std::move(line), launcher, command).run();
-    });
-  } catch (const Error&) {
-    return;  // then every signal is passed on
-  }
+pid_t Witness::start() try {
+  if (!helper_.start()) return helper_.process;
+  helper_.serve([this](Descriptor line, Descriptor /*none*/) {
+    say(line, getpid());
+    pid_t command = 0;
+    if (recv(line.number(), &command, sizeof command, 0) <= 0) return;
+    forget_pending_signals();  // the command may not have been there for them
+    setenv(kIdsVariable, (std::to_string(launcher_) + ' ' + std::to_string(command)).c_str(), 1);
+    run_again_through_loader(arguments_);
+    rename_self(arguments_, first_);
+    Watch(std::move(line), launcher_, command).run();
+  });
+} catch (const Error&) {
+  return 0;  // then every signal is passed on
 }
 
-Witness::~Witness() {
-  take_sightings(true);  // it may still have a Ctrl-C to share
-  if (!helper_.line) return;
-  kill(helper_.process, SIGKILL);
-  waitpid(helper_.process, nullptr, 0);
+void Witness::await_start() {
+  helper_.far_end = Descriptor();
+  if (recv(descriptor(), &helper_.process, sizeof helper_.process, 0) <= 0) helper_.line = Descriptor();
 }
 
 void Witness::stand_beside(pid_t command) const { say(helper_.line, command); }

@@ -6,6 +6,8 @@
 // suspended launcher cannot: it passes on a SIGSTOP, and continues the launcher when the command goes on.
 #pragma once
 
+#include <unistd.h>
+
 #include <string>
 
 #include "launcher/helper.hpp"
@@ -22,15 +24,17 @@ class Witness {
     pid_t sender = 0;
   };
 
-  // All signals must be blocked. Of this process's `arguments`, the command's begin at `first`. If no process can be
-  // started, it sees nothing. Start it before the command, so that the command is the newest process with its words.
-  Witness(const std::vector<std::string>& arguments, std::size_t first);
-  Witness(const Witness&) = delete;
-  ~Witness();
+  // Of this process's `arguments`, the command's begin at `first`. Throws Error.
+  Witness(const std::vector<std::string>& arguments, std::size_t first) : arguments_(arguments), first_(first) {}
 
-  // A witness runs this program again, with the same arguments. Returns only if this process is no such.
+  // The witness's process runs this program again, with the same arguments. Returns only in any other process.
   static void serve_if_one(const std::vector<std::string>& arguments, std::size_t first);
 
+  // In a child of the launcher, which has to end the process that this returns. So the command is the launcher's only
+  // child with another executable. All signals must be blocked. If it returns 0, the witness sees nothing.
+  pid_t start();
+  // In the launcher, before it starts the command, so that the command is the newest process with its words.
+  void await_start();
   // It sees nothing before this.
   void stand_beside(pid_t command) const;
   int descriptor() const { return helper_.line.number(); }
@@ -44,6 +48,9 @@ class Witness {
   void resume() const;
 
  private:
+  const std::vector<std::string>& arguments_;
+  const std::size_t first_;
+  const pid_t launcher_ = getpid();
   Helper helper_;
 };
 

@@ -10,12 +10,12 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from endings import HOLDUP_RUN, alert_for, await_work, started
+from endings import HOLDUP_RUN, alert_for, await_work, parent_of, started
 from local_cluster import Cluster, wait_for
 from test_cells import LOAD, count_fresh, listed
 from test_default_names import await_worker, launched, names_of_jobs_with
 from test_open_drills import open_bug
-from test_run import environment, next_line, program
+from test_run import SUPERVISOR, environment, next_line, program
 
 pytestmark = pytest.mark.soak
 
@@ -55,6 +55,18 @@ def test_a_kill_for_memory_by_yarn_pages(cluster: Cluster) -> None:
                 os.kill(process, number)
             time.sleep(0.25)
         assert alert_for(cluster, "greedy") == "page"
+
+
+@open_bug(1810)
+def test_a_stop_that_only_a_supervisor_within_a_script_sees_does_not_page(cluster: Cluster) -> None:
+    supervisor = [sys.executable, "-c", SUPERVISOR, "SIGTERM", *program("wrapped")]
+    command = [*HOLDUP_RUN, "sh", "-c", 'echo | "$@"; exit', "sh", *supervisor]
+    with started(command, environment(cluster), stdout=subprocess.PIPE) as script:
+        await_work(cluster, "wrapped", 1)
+        os.kill(parent_of(int(next_line(script))), signal.SIGTERM)
+        script.wait(60)
+    ended = time.time()
+    assert cluster.wait_for_report("wrapped", lambda report: report["window"] > ended + 2)["fate"] == "stopped"
 
 
 @open_bug(1064)

@@ -35,6 +35,10 @@ def is_suspended(pid: int) -> bool:
     return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].startswith(" T")
 
 
+def started_at(pid: int) -> int:
+    return int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[19])
+
+
 def await_suspended(wanted: bool, *pids: int) -> None:
     wait_for(lambda: all(is_suspended(pid) == wanted for pid in pids), f"suspended to be {wanted}")
 
@@ -97,9 +101,10 @@ def test_a_signal_by_the_launchers_executable_arrives_once() -> None:
 
 
 def test_the_command_is_the_newest_process_with_its_words(tmp_path: Path) -> None:
-    """So `pkill -n -f` finds it."""
+    """So `pkill -n -f` finds it. Ids wrap around."""
+    ids = int(Path("/proc/sys/kernel/pid_max").read_text())
     with counter(marker=str(tmp_path)) as (launcher, own):
-        assert Path(f"/proc/{launcher.pid}/task/{launcher.pid}/children").read_text().split()[-1] == str(own)
+        assert max(descendants(launcher.pid), key=lambda pid: (started_at(pid), (pid - launcher.pid) % ids)) == own
 
 
 @pytest.mark.parametrize("suspended, continued", [(0, 0), (0, 1), (1, 0), (1, 1)])

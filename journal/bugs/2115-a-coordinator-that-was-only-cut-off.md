@@ -1,0 +1,21 @@
+# 2115: an idle Dask cluster paged when only its scheduler was cut off
+
+**Found by** a tester (a model), with `endings.py only=dask_cut` in [second-look.tar.gz](../unlanded/second-look.tar.gz).
+
+**Cause.** A silent coordinator counted as cut off only in a window in which workers had events. An idle worker has none, and nor has one in a long task.
+
+| option | result |
+|---|---|
+| It is cut off for as long as a worker is heard | Workers outlive a frozen scheduler for good, and a lost Spark driver for minutes. That would have been a missing page. |
+| Events count for 15 s | That mends long tasks, but an idle cluster looks just like one whose scheduler is frozen. |
+| That, and a worker that hears from its coordinator has an event | Chosen. The workers know what the peers cannot. |
+
+**Fix.** A Dask worker repeats its wait at a heartbeat's reply, every 4 s at most. Spark's driver sends its executors an empty message every 5 s, and they do the same. The seal takes a silent coordinator for cut off until 15 s after the last event of a worker that still runs. It goes on doing so after the coordinator's life has expired, so a coordinator that is cut off and later dies now pages too.
+
+**Tests.** `ElasticEnding.ACoordinatorThatIsOnlyCutOff*`, `test_an_idle_worker_has_events_only_while_its_scheduler_answers` and `test_an_idle_executor_has_events_*`. On real engines, once each: Dask cut off while idle and in 4 s tasks, and an idle Spark driver cut off, had no harmed second in over a minute. A frozen Dask scheduler paged.
+
+**Cost.** The seal calls a job down up to 15 s later if its coordinator's host is lost while its workers are busy. A cluster that is shut down while its coordinator is cut off pages (2109). So does an idle job of your own engine, or with the 0.6 adapters, unless its workers record something.
+
+## Open: 2190
+
+If the cut comes within seconds of the last task, the judge has not yet seen the job at rest. It misses the scheduler's messages, confirms it as a `silent_worker`, and that pages. Dask paged so in one run of one on 0.6.0 and on this build, and Spark was harmed in two of two on this build. The backlog that would show the rest is the scheduler's own figure. No fix was tried: the judge would need the seal's word that the workers still hear it, and even then a stuck scheduler that answers heartbeats looks the same.
