@@ -9,6 +9,8 @@ namespace holdup::analysis {
 namespace {
 
 constexpr std::size_t kClaimsKept = 12, kPiecesInAClaim = 8;
+// One more window cannot confirm a claim of this much.
+constexpr Ratio kMostUnclaimed = kConfirmed - kMostLoss - 1;
 
 // A fault keeps its claim as its extent becomes clearer, but not if it turns out to be of another kind. Nor does it
 // go to another machine, whose finding stands for all that have always been slow.
@@ -167,6 +169,13 @@ bool a_missing_worker_may_explain(const Case& now, const Finding& finding) {
   });
 }
 
+// It would not yet be named if it were not unprecedented.
+bool has_a_head_start(const Past& next, const Finding& finding) {
+  return !finding.certain && std::ranges::any_of(next.tracks, [&](const Track& track) {
+    return track.accused && track.head_start > 0 && track.finding().culprit == finding.culprit;
+  });
+}
+
 Ratio add_loss(Ratio lost, Ratio loss) { return std::max<Ratio>(0, lost + std::min(loss - kFreeLoss, kMostLoss)); }
 
 }  // namespace
@@ -231,6 +240,8 @@ void confirm_findings(const Case& now, Verdict& verdict) {
       const bool inherits = (verdict.symptom.recovers && claim.came_later && !finding.certain) ||
                             only_follows_a_halt(verdict, finding, claim) || (silence.may_explain && is_tested);
       claim.lost = add_loss(claim.lost, inherits ? 0 : loss_under(now, verdict, finding));
+      if (has_a_head_start(verdict.next, finding))
+        std::tie(claim.lost, claim.named) = std::pair(std::min(claim.lost, kMostUnclaimed), 0);
       if (is_one_of_the_crowd(passed, claim)) claim.lost = std::min(claim.lost, kConfirmed - 1);
     }
     claim.pieces.resize(std::min(claim.pieces.size(), kPiecesInAClaim));
@@ -253,8 +264,7 @@ void confirm_findings(const Case& now, Verdict& verdict) {
   }
   const bool named = !verdict.findings.empty() && !is_standing(verdict.findings.front());
   verdict.next.unclaimed =
-      named ? 0
-            : std::min(add_loss(now.before.unclaimed, verdict.symptom.harm.value_or(0)), kConfirmed - kMostLoss - 1);
+      named ? 0 : std::min(add_loss(now.before.unclaimed, verdict.symptom.harm.value_or(0)), kMostUnclaimed);
 }
 
 }  // namespace holdup::analysis

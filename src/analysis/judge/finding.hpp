@@ -18,12 +18,15 @@ enum class Trouble { slow_worker, skew, slow_link, slow_network, silent_worker, 
                      slow_dependency, restarting, unexplained };
 enum class Cause { unknown, cpu_contention, cpu_quota, slow_core, blocked, memory, paused, garbage_collection, stuck,
                    more_work, latency, bandwidth, packet_loss };
+// As unprecedented.hpp explains.
+enum class Sort { dearer_work, pause, load, delay, late_messages };
 // clang-format on
 
 }  // namespace holdup::analysis
 
 MSGPACK_ADD_ENUM(holdup::analysis::Trouble);
 MSGPACK_ADD_ENUM(holdup::analysis::Cause);
+MSGPACK_ADD_ENUM(holdup::analysis::Sort);
 
 namespace holdup::analysis {
 

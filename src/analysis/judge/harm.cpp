@@ -85,6 +85,8 @@ bool is_in_doubt(const Case& now, const Verdict& verdict) {
       verdict.next.stall.unseen > 0)
     return true;
   if (has_lost_half(now, verdict.next)) return true;
+  // Results take twice as long as usual, though no test has had the time to say why.
+  if (symptom.told_latency && symptom.latency >= kOverdue && symptom.harm >= kAlike) return true;
   // With no past, a stop cannot be called a harm. While a run goes on, it may only be a step that is longer than so
   // far.
   if (symptom.stopped && !now.has_past() && now.longest_running < kPatience) return true;

@@ -73,6 +73,8 @@ inline constexpr Ratio kLinkSpread = percent(400);
 inline constexpr Nanos kScheduling = 15 * kMillisecond;
 // A pause or a late message that is shorter than this may be one machine's bad luck among many.
 inline constexpr Nanos kLongPause = 5 * kScheduling / 2;
+// From this length on, a pause is gross.
+inline constexpr Nanos kGrossPause = kManyRuns * kLongPause;
 // The most by which the outputs that pass through a link are taken to suffer more than the mean of all.
 inline constexpr Ratio kFewPaths = percent(400);
 // What is usual moves one part in this many toward each healthy step.

@@ -182,10 +182,11 @@ struct Track {
   int milder = 0;     // windows in a row that showed under half of the slowness that it is named for, likewise
   int with_signs = 0, without_signs = 0;  // windows whose vital signs showed its fault, and those at work since
   Ratio worst = 0;                        // its slowness in the former
+  Ratio head_start = 0;  // the evidence that it has been spared for being unprecedented, and still owes
 
   const Finding& finding() const { return names.at(0).second; }
   MSGPACK_DEFINE(names, evidence, doubt, cost, last_cost, slowness, first_excess, quiet, usual_quiet, accused, age,
-                 borne_out, milder, with_signs, without_signs, worst)
+                 borne_out, milder, with_signs, without_signs, worst, head_start)
 };
 
 // What the job has lost under a finding.
@@ -216,8 +217,10 @@ struct RunnerUp {
   Ratio excess = 0, slowness = 0;
   PieceId witness{kNobody, kNobody};
   bool old_link = false;  // it has always been slow, and the path only comes and goes
+  Sort sort = Sort::dearer_work;
+  Ratio size = 0;
 
-  MSGPACK_DEFINE(excess, slowness, witness, old_link)
+  MSGPACK_DEFINE(excess, slowness, witness, old_link, sort, size)
 };
 
 // The work that an incident has left done, and that was due meanwhile. gain.cpp explains it.

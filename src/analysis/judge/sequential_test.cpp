@@ -5,6 +5,7 @@
 #include "analysis/judge/cause.hpp"
 #include "analysis/judge/measures/overtime.hpp"
 #include "analysis/judge/tcp_trouble.hpp"
+#include "analysis/judge/unprecedented.hpp"
 #include "analysis/judge/visits.hpp"
 
 namespace holdup::analysis {
@@ -41,7 +42,7 @@ Ratio noise_for(const Case& now, const Past& next, const Finding& finding) {
 }
 
 // One that is as slow as before, and only off the path, has not gone.
-void note_noise(const std::vector<Finding>& suspects, Past& next) {
+void note_noise(const Case& now, const std::vector<Finding>& suspects, Past& next) {
   std::vector<RunnerUp>& drops = next.noise.emplace_back();
   for (RunnerUp gone : next.runners_up) {
     Ratio left = 0;
@@ -55,6 +56,12 @@ void note_noise(const std::vector<Finding>& suspects, Past& next) {
     if (gone.excess > 0) drops.push_back(gone);
   }
   if (std::ssize(next.noise) > kMemory) next.noise.erase(next.noise.begin());
+  forget_confirmed(now, next);
+  next.runners_up.clear();
+  for (const Finding& suspect : suspects) {
+    if (suspect.culprit.is_accused() && next.runners_up.size() < kRunnersUp)
+      next.runners_up.push_back(as_runner_up(now, suspect));
+  }
 }
 
 // What strikes now and then has no usual length to be set beside, and a process's usual loss says little of one
@@ -138,22 +145,22 @@ Ratio cost_of_fellows(const Case& now, const std::vector<Finding>& suspects) {
   return fellows > 2 && 4 * fellows >= std::ranges::count_if(now.members, &Member::is_live) ? fresh : 0;
 }
 
-// A worker's records took over twice as long from the window's first fifth to its end, and the job was slower for it.
-// That says as much as the parts of two windows do. A neighbour that takes its core, though, is often gone in a second.
-bool was_gross_throughout(const Case& now, const Symptom& symptom, const Finding& suspect) {
-  if (!is_newly_gross(suspect) || suspect.evidence.measure != "ns_per_record" || !symptom.is_slower() ||
-      suspect.cause == Cause::cpu_contention)
-    return false;
-  // In any part of the window before or after the fault, it would have got through its events far faster.
-  const WorkerFacts& worker = now.seen.workers.at(suspect.witness.first);
-  for (std::size_t i = 2; i < worker.slices.size(); i += 2) {
-    const auto part_of = [&](std::int64_t WorkerSummary::*field) {
-      const auto fifth_from = [&](std::size_t at) { return worker.slices[at].*field + worker.slices[at + 1].*field; };
-      return ratio(fifth_from(i), worker.total(field) - fifth_from(0));
-    };
-    if (part_of(&WorkerSummary::events) >= times(part_of(&WorkerSummary::busy), kGross)) return false;
-  }
-  return true;
+// What comes and goes in other machines limits the odds. A burst may cost as much as a fault does, and only ends
+// sooner.
+Ratio most_odds(const Case& now, const Finding& suspect, Ratio noise) {
+  if (has_overtime(now, suspect)) return ratio(now.members[suspect.witness.first].overtime, now.usual_burst);
+  const bool is_among_noise = suspect.culprit.is_accused() && noise > 0;
+  return is_among_noise ? ratio(suspect.excess + suspect.off_path, times(noise, kNoise)) : kMaxAmount;
+}
+
+Ratio evidence_of(Ratio odds) { return std::clamp(log_of(odds), -kOne, kOne); }
+
+// A head start names a suspect sooner, and must not confirm it sooner. So the suspect makes it up from the `ordinary`
+// evidence of the windows after, or by lasting.
+void follow_head_start(bool was_accused, Ratio spared, Ratio ordinary, Track& track) {
+  const Ratio change =
+      was_accused ? -std::max(ordinary, kOne / kManyRuns) : spared - std::max<Ratio>(0, track.evidence - kAlarm);
+  track.head_start = std::clamp<Ratio>(track.head_start + change, 0, std::min(track.evidence, kAlarm));
 }
 
 // Its process stood still for most of the window. Such stops come seconds apart.
@@ -175,7 +182,7 @@ Ratio most_against_standing(const Case& now, const Symptom& symptom, const Findi
 }
 
 void weigh(const Case& now, const Symptom& symptom, const std::vector<const Finding*>& findings, Ratio noise,
-           Ratio fellows, Track& track) {
+           Ratio fellows, const Past& next, Track& track) {
   Finding sum = track.finding();
   sum.excess = sum.fresh = sum.off_path = sum.since_start = 0;
   if (!findings.empty())
@@ -202,14 +209,10 @@ void weigh(const Case& now, const Symptom& symptom, const std::vector<const Find
     track.cost = std::max(track.cost, times(std::min(fellows, times(sum.fresh, kMostCredit)), kLeastCredit));
   if (is_newly_large_partition(sum)) track.cost = std::max(track.cost, times(sum.fresh, kLeastCredit));
   track.cost = std::min(track.cost, kOne);
-  Ratio odds = ratio(track.cost, sum.culprit.by_design && sum.members > 1 ? kAllowanceByDesign : kAllowance);
-  // A burst may cost as much as a fault does, and only ends sooner.
-  if (has_overtime(now, sum)) {
-    odds = std::min(odds, ratio(now.members[sum.witness.first].overtime, now.usual_burst));
-  } else if (sum.culprit.is_accused() && noise > 0) {
-    odds = std::min(odds, ratio(sum.excess + sum.off_path, times(noise, kNoise)));
-  }
-  Ratio evidence = std::clamp(log_of(odds), -kOne, kOne);
+  const Ratio odds = ratio(track.cost, sum.culprit.by_design && sum.members > 1 ? kAllowanceByDesign : kAllowance);
+  const Ratio ordinary = evidence_of(std::min(odds, most_odds(now, sum, noise)));
+  const bool unprecedented = is_unprecedented(now, sum, track, next);
+  Ratio evidence = unprecedented ? evidence_of(odds) : ordinary;
   if (sum.culprit.kind == Trouble::slow_worker && is_standing(sum))
     evidence = std::min(evidence, most_against_standing(now, symptom, sum, track));
   // While a backlog is worked off, the harm is that of the fault that left it. All are flat out, and unevenly so.
@@ -253,8 +256,12 @@ void weigh(const Case& now, const Symptom& symptom, const std::vector<const Find
     evidence = std::max(evidence, -kOne / 4);
   }
   if (evidence > 0 && is_long_large_task(sum)) track.evidence = std::max(track.evidence, kAlarm);
-  if (evidence == kOne && noise == 0 && was_gross_throughout(now, symptom, sum))
-    track.evidence = std::max(track.evidence, kAlarm - kOne);
+  const Ratio lacking = unprecedented && is_sustained(now, symptom, sum, evidence)
+                            ? std::max<Ratio>(0, kAlarm - track.evidence - evidence)
+                            : 0;
+  const Ratio spared = unprecedented ? lacking + std::max<Ratio>(0, evidence - ordinary) : 0;
+  const bool was_accused = track.accused;
+  track.evidence += lacking;
   track.slowness = sum.slowness;
   // A vital sign is measured anew in each window, however long the step.
   const bool by_signs = evidence > 0 && std::ranges::any_of(findings, &Finding::by_signs);
@@ -278,6 +285,7 @@ void weigh(const Case& now, const Symptom& symptom, const std::vector<const Find
                        : now.step,
             evidence, span, sum.culprit.is_accused() || symptom.is_slower() ? kClear : kClear / 2, track.evidence,
             track.doubt, track.accused);
+  follow_head_start(was_accused, spared, ordinary, track);
 }
 
 // A core that is a little slow for a while, with nothing in the vital signs to act on.
@@ -308,7 +316,7 @@ Ratio least_credit(const Finding& suspect, const Symptom& symptom) {
   if (suspect.left_tasks) return kMarked;
   Ratio least = symptom.latency ? kLeastCredit : kLeastCredit / 2;
   // So is a long pause, as far as one window can give evidence.
-  if (suspect.evidence.measure == "pause_us" && suspect.evidence.value * kMicrosecond >= kManyRuns * kLongPause)
+  if (suspect.evidence.measure == "pause_us" && suspect.evidence.value * kMicrosecond >= kGrossPause)
     least = std::max(least, std::min(kOne, ratio(kExplains, suspect.fresh)));
   return least;
 }
@@ -370,7 +378,7 @@ bool is_usual_spell(const Track& track, const Symptom& symptom, const Past& next
 }
 
 void test_suspects(const Case& now, const Symptom& symptom, const std::vector<Finding>& suspects, Past& next) {
-  note_noise(suspects, next);
+  note_noise(now, suspects, next);
   const Ratio fellows = symptom.latency && !symptom.told_latency ? cost_of_fellows(now, suspects) : 0;
   std::vector<Track>& tracks = next.tracks;
   std::vector<std::vector<const Finding*>> findings(tracks.size());
@@ -405,7 +413,7 @@ void test_suspects(const Case& now, const Symptom& symptom, const std::vector<Fi
           !now.share_a_machine(other.witness, finding.witness))
         pauses += other.excess + other.off_path;
     }
-    weigh(now, symptom, findings[i], std::max(pauses, noise_for(now, next, finding)), fellows, tracks[i]);
+    weigh(now, symptom, findings[i], std::max(pauses, noise_for(now, next, finding)), fellows, next, tracks[i]);
     // A harm that has just proved real makes up for the little that its suspect still lacks.
     if (Track& track = tracks[i];
         next.harm.holds && !now.before.harm.holds && !track.accused && track.quiet == 0 && track.evidence > kOne)
@@ -415,13 +423,6 @@ void test_suspects(const Case& now, const Symptom& symptom, const std::vector<Fi
   std::erase_if(tracks, [](const Track& track) { return track.evidence == 0 && !track.accused; });
   std::ranges::stable_sort(tracks, std::greater(), [](const Track& t) { return std::pair(t.accused, t.evidence); });
   if (tracks.size() > kTracksKept) tracks.resize(kTracksKept);
-
-  next.runners_up.clear();
-  for (const Finding& suspect : suspects) {
-    if (!suspect.culprit.is_accused() || next.runners_up.size() == kRunnersUp) continue;
-    next.runners_up.push_back(
-        {suspect.excess, suspect.slowness, suspect.witness, suspect.culprit.in_network() && is_standing(suspect)});
-  }
 }
 
 }  // namespace holdup::analysis
