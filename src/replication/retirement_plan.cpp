@@ -2,7 +2,8 @@
 
 #include <algorithm>
 #include <functional>
-#include <set>
+#include <unordered_map>
+#include <unordered_set>
 
 #include "base/median.hpp"
 
@@ -17,7 +18,6 @@ constexpr std::uint64_t kSmallJobsInLargest = 4;
 constexpr std::uint64_t kPartForSmallJobs = 16;
 // A peer with less than this part of the others' room is small.
 constexpr double kSmallBelow = 0.8;
-constexpr Nanos kRestartsWithin = 30 * kSecond;
 
 // A log that retiring some of its parts would free.
 struct Candidate {
@@ -62,29 +62,32 @@ RetirementPlan free_oldest(const Shortage& shortage, const Spares& spares, std::
 }
 
 // Jobs that have ended are small only together, or enough of them would fill the store.
-std::set<StreamId> streams_of_small_jobs(const Shortage& shortage) {
+std::unordered_set<StreamId> streams_of_small_jobs(const Shortage& shortage) {
   struct Holding {
     std::uint64_t bytes = 0;
     bool running = false;
-    std::set<StreamId> streams;
+    std::unordered_set<StreamId> streams;
   };
-  std::map<std::uint64_t, Holding> jobs;
-  std::uint64_t most = 0;
+  std::unordered_map<StreamId, std::uint64_t> streams;
   for (const Log& log : shortage.logs) {
     for (const Log::Part& part : log.parts) {
-      if (part.retired) continue;
-      const auto known = shortage.owners.find(part.stream);
-      const Owner owner = known == shortage.owners.end() ? Owner{part.stream} : known->second;
-      Holding& job = jobs[owner.job];
-      job.running |= owner.running;
-      job.streams.insert(part.stream);
-      most = std::max(most, job.bytes += part.bytes);
+      if (!part.retired) streams[part.stream] += part.bytes;
     }
+  }
+  std::map<std::uint64_t, Holding> jobs;
+  std::uint64_t most = 0;
+  for (const auto& [stream, bytes] : streams) {
+    const auto known = shortage.owners.find(stream);
+    const Owner owner = known == shortage.owners.end() ? Owner{stream} : known->second;
+    Holding& job = jobs[owner.job];
+    job.running |= owner.running;
+    job.streams.insert(stream);
+    most = std::max(most, job.bytes += bytes);
   }
   const auto is_small = [&](std::uint64_t bytes) { return bytes * kSmallJobsInLargest < most; };
   std::uint64_t ended_bytes = 0;
   for (const auto& [id, job] : jobs) ended_bytes += !job.running && is_small(job.bytes) ? job.bytes : 0;
-  std::set<StreamId> small;
+  std::unordered_set<StreamId> small;
   for (auto& [id, job] : jobs) {
     if (is_small(job.bytes) && (job.running || is_small(ended_bytes))) small.merge(job.streams);
   }
@@ -132,7 +135,7 @@ bool may_raise_floors(std::uint64_t own_bytes, std::span<const Room> others, int
 }
 
 RetirementPlan plan_retirement(const Shortage& shortage) {
-  const std::set<StreamId> small = streams_of_small_jobs(shortage);
+  const std::unordered_set<StreamId> small = streams_of_small_jobs(shortage);
   const Spares is_small = [&](const Log::Part& part) { return small.contains(part.stream); };
   const Spares is_leased = [&](const Log::Part& part) {
     return shortage.retired.leases_any(part.stream, part.first, part.last);

@@ -33,6 +33,8 @@ struct RetirementPlan {
   std::uint64_t spared_bytes = 0;         // of small jobs' history, which no job may count on for its new events
 };
 
+inline constexpr Nanos kRestartsWithin = 30 * kSecond;
+
 // What another peer that stays last said of its store.
 struct Room {
   std::optional<std::uint64_t> bytes;  // nothing if it has not said so since this peer started

@@ -10,6 +10,8 @@ namespace holdup::replication {
 namespace {
 
 constexpr Nanos kLookEvery = 100 * kMillisecond;
+// A plan goes through every job's part of every log. A fleet has hundreds of thousands, so it plans more at a time.
+constexpr Nanos kRestPerPart = 5 * kMicrosecond, kLongestRest = kSecond;
 // Parts of a store's room. The rest is for the events that come while the ledger is asked.
 constexpr double kSecondsAt = 0.7, kAsksAt = 0.8, kShedsAt = 0.875, kPassesLeasesAt = 0.92;
 
@@ -98,7 +100,7 @@ store::Floors Retirer::within_needs(store::Floors floors) const {
 wire::Task<> Retirer::keep_room() {
   // Until then all that it holds looks live.
   while (!context_.mirror.loaded()) co_await context_.mirror.changed(kSecond);
-  for (;;) {
+  for (Nanos plans_at = 0;;) {
     const store::SegmentStore::Usage usage = store_.usage();
     cluster::Health& health = context_.roll.own_health();
     health.room_bytes = usage.room_bytes();
@@ -107,9 +109,13 @@ wire::Task<> Retirer::keep_room() {
     co_await wire::sleep(context_.loop, kLookEvery);
 
     note_rooms();
+    if (context_.loop.now() < plans_at) continue;
     std::optional<Shortage> found = shortage();
     const cluster::Retention& retention = *context_.ledger().retention;
     if (found) {
+      std::ptrdiff_t parts = 0;
+      for (const store::SegmentStore::LogSummary& log : found->logs) parts += std::ssize(log.parts);
+      plans_at = context_.loop.now() + std::min(parts * kRestPerPart, kLongestRest);
       co_await raise_floor(std::move(*found));
     } else if (!retention.leases.empty() || !retention.shed.empty()) {
       // Leases run out, and peers restart or leave.

@@ -16,10 +16,13 @@ static_assert(std::endian::native == std::endian::little);
 constexpr std::uint64_t zigzag(std::uint64_t value) { return value << 1U ^ -(value >> 63U); }
 constexpr std::uint64_t unzigzag(std::uint64_t value) { return value >> 1U ^ -(value & 1U); }
 
-inline void require(bool condition, const char* otherwise) {
-  if (!condition) [[unlikely]] {
-    throw Error(std::string("malformed segment: ") + otherwise);
-  }
+[[noreturn, gnu::cold, gnu::noinline]] inline void refuse_malformed(const char* why) {
+  throw Error(std::string("malformed segment: ") + why);
+}
+
+[[gnu::always_inline]] inline void require(bool condition, const char* otherwise) {
+  if (!condition) [[unlikely]]
+    refuse_malformed(otherwise);
 }
 
 // Appends to a buffer that it keeps from one segment to the next.
@@ -66,14 +69,10 @@ class Reader {
     rest_.remove_prefix(size);
     return bytes;
   }
-  std::uint64_t number(std::uint64_t largest = UINT64_MAX) {
-    std::uint64_t value = 0;
-    for (unsigned shift = 0;; shift += 7) {
-      require(shift < 64, "a number is too long");
-      const auto byte = static_cast<std::uint8_t>(raw(1)[0]);
-      value |= std::uint64_t{byte & 0x7FU} << shift;
-      if (byte < 0x80) break;
-    }
+  // A small segment has hundreds of these, and most take one byte.
+  [[gnu::always_inline]] std::uint64_t number(std::uint64_t largest = UINT64_MAX) {
+    std::uint64_t value = next_byte();
+    if (value >= 0x80) value = rest_of_number(value & 0x7FU);
     require(value <= largest, "a number is out of range");
     return value;
   }
@@ -81,6 +80,23 @@ class Reader {
   std::size_t left() const { return rest_.size(); }
 
  private:
+  [[gnu::always_inline]] std::uint8_t next_byte() {
+    require(!rest_.empty(), "it ends too soon");
+    const auto byte = static_cast<std::uint8_t>(rest_.front());
+    rest_.remove_prefix(1);
+    return byte;
+  }
+  [[gnu::noinline]] std::uint64_t rest_of_number(std::uint64_t value) {
+    Reader own = *this;  // which can stay in registers
+    for (unsigned shift = 7, byte = 0x80; byte >= 0x80; shift += 7) {
+      require(shift < 64, "a number is too long");
+      byte = own.next_byte();
+      value |= std::uint64_t{byte & 0x7FU} << shift;
+    }
+    *this = own;
+    return value;
+  }
+
   std::string_view rest_;
 };
 

@@ -5,31 +5,60 @@
 #include <limits>
 #include <map>
 
+#include "base/flat_map.hpp"
+#include "base/limits.hpp"
 #include "store/segment_reads.hpp"
 
 namespace holdup::store {
 
 using SliceKey = std::pair<SliceId, StreamId>;
 
-struct SliceIndex {
-  std::vector<Located> segments;  // by key
-  bool intact = true;
-  std::vector<segment::Key> unreadable;  // that were taken out of `segments` when a read failed
+// A segment's entry, without what the key of its slice tells. A fleet's peer lists millions.
+struct Indexed {
+  segment::Key key;
+  std::uint64_t checksum = 0;
+  std::uint64_t offset : 42 = 0, events_and_final : 22 = 0;
+  std::uint64_t log : 39 = 0, size : 25 = 0;
 
-  static segment::Key key_of(const Located& each) { return each.entry.key; }
-  auto position(segment::Key key) { return std::ranges::lower_bound(segments, key, {}, key_of); }
+  static Indexed of(const LogEntry& entry, std::uint64_t log) {
+    return {entry.key, entry.checksum, entry.offset, entry.events_and_final, log, entry.size};
+  }
+  Located in(const SliceKey& slice) const {
+    return {{slice.second, slice.first, key, checksum, offset, static_cast<std::uint32_t>(size),
+             static_cast<std::uint32_t>(events_and_final)},
+            log};
+  }
+};
+static_assert(sizeof(Indexed) == 32 && kMaxSegmentBytes < 1U << 25U && 2 * kMaxSegmentEvents + 1 < 1U << 22U);
+
+struct SliceIndex {
+  std::vector<Indexed> segments;  // by key
+
+  auto position(segment::Key key) const { return std::ranges::lower_bound(segments, key, {}, &Indexed::key); }
   // Of a key that is there twice, the later stays. Inserting one at a time would be quadratic in the workers.
-  void merge(std::vector<Located> added) {
-    std::ranges::stable_sort(added, {}, key_of);
-    const auto middle = segments.insert(segments.end(), added.begin(), added.end());
-    std::ranges::inplace_merge(segments, middle, {}, key_of);
-    const auto earlier = std::ranges::unique(segments.rbegin(), segments.rend(), {}, key_of);
+  void merge(std::span<const LogEntry> entries, std::uint64_t log) {
+    const std::size_t known = segments.size();
+    if (known + entries.size() > segments.capacity()) segments.reserve(known + entries.size() + known / 8);
+    for (const LogEntry& entry : entries) segments.push_back(Indexed::of(entry, log));
+    const auto added = segments.begin() + static_cast<std::ptrdiff_t>(known);
+    if (std::ranges::adjacent_find(known == 0 ? added : added - 1, segments.end(), std::greater_equal(),
+                                   &Indexed::key) == segments.end())
+      return;
+    std::ranges::stable_sort(added, segments.end(), {}, &Indexed::key);
+    std::ranges::inplace_merge(segments, added, {}, &Indexed::key);
+    const auto earlier = std::ranges::unique(segments.rbegin(), segments.rend(), {}, &Indexed::key);
     segments.erase(segments.begin(), earlier.begin().base());
   }
-  Located* find(segment::Key key) {
+  const Indexed* find(segment::Key key) const {
     const auto found = position(key);
-    return found != segments.end() && found->entry.key == key ? &*found : nullptr;
+    return found != segments.end() && found->key == key ? &*found : nullptr;
   }
+};
+
+// What was taken out of a slice's index.
+struct Damage {
+  bool is_corrupt = false;
+  std::vector<segment::Key> unreadable;  // whose reads failed
 };
 
 // One stream's part of a log.
@@ -42,7 +71,7 @@ struct Part {
 struct Held {
   std::shared_ptr<SegmentLog> log;
   std::vector<SliceKey> slices;  // in order
-  std::map<StreamId, Part> parts;
+  FlatMap<StreamId, Part> parts;
   std::uint64_t cost_bytes = 0;  // of all the parts
   std::uint64_t disk_bytes = 0;  // as of the last `recount`
   std::uint64_t room_bytes = 0;  // that it may grow to, until it is finished

@@ -11,14 +11,18 @@ constexpr std::uint64_t kLogsForSmallStreams = 3;
 
 }  // namespace
 
-bool Shares::protect(std::map<StreamId, SliceId> keep_from) {
-  if (keep_from_ == keep_from) return false;
-  keep_from_ = std::move(keep_from);
+bool Shares::protect(const std::map<StreamId, SliceId>& keep_from) {
+  ByStream<SliceId> wanted(keep_from.begin(), keep_from.end(), keep_from.size());
+  if (keep_from_ == wanted) return false;
+  keep_from_ = std::move(wanted);
+  oldest_needed_ = std::numeric_limits<SliceId>::max();
+  for (const auto& [stream, slice] : keep_from) oldest_needed_ = std::min(oldest_needed_, slice);
   return true;
 }
 
 bool Shares::is_needed(StreamId stream, SliceId slice) const {
   if (!keep_from_) return true;
+  if (slice < oldest_needed_) return false;
   const auto kept = keep_from_->find(stream);
   return kept != keep_from_->end() && slice >= kept->second;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <unordered_map>
 
 #include "base/share.hpp"
 #include "store/retired.hpp"
@@ -14,7 +15,7 @@ class Shares {
   explicit Shares(std::uint64_t log_bytes) : log_bytes_(log_bytes) {}
 
   // Returns whether that is a change. Everything is needed before the first call.
-  bool protect(std::map<StreamId, SliceId> keep_from);
+  bool protect(const std::map<StreamId, SliceId>& keep_from);
   bool is_needed(StreamId stream, SliceId slice) const;
   bool needless(const Held& held) const;
   // Whether what is needed keeps the whole log. Up to half of a log can be moved to another instead, or a tiny job that
@@ -31,6 +32,10 @@ class Shares {
   std::uint64_t room_for(StreamId stream, std::uint64_t usable_bytes, Claim claim) const;
 
  private:
+  // A count looks up every stream of every log, which in a fleet makes hundreds of thousands.
+  template <class Value>
+  using ByStream = std::unordered_map<StreamId, Value>;
+
   struct Share {
     std::uint64_t kept_bytes = 0;  // of the logs that it keeps from being retired
     std::uint64_t own_bytes = 0;   // of those, without what other streams no longer need
@@ -40,9 +45,10 @@ class Shares {
   Share share_of(StreamId stream) const;
 
   const std::uint64_t log_bytes_;
-  std::optional<std::map<StreamId, SliceId>> keep_from_;
-  std::map<StreamId, Share> needed_by_;
-  std::map<StreamId, std::uint64_t> history_of_;  // the bytes that are not needed
+  std::optional<ByStream<SliceId>> keep_from_;
+  SliceId oldest_needed_ = 0;
+  ByStream<Share> needed_by_;
+  ByStream<std::uint64_t> history_of_;  // the bytes that are not needed
   std::uint64_t history_bytes_ = 0, needed_bytes_ = 0, needed_copied_bytes_ = 0;
 };
 

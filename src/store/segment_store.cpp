@@ -44,40 +44,46 @@ void SegmentStore::Impl::recover(std::uint64_t number) {
   const std::scoped_lock lock(mutex);
   Held& held = logs.at(number);
   if (!held.known) {
-    std::erase_if(found.entries, [&](const LogEntry& entry) { return find(entry.stream, entry.slice, entry.key); });
+    std::erase_if(found.entries, [&](const LogEntry& entry) { return find(entry); });
     usage.regained += found.entries.empty() ? 0 : 1;
   }
   held.known = found.whole;
+  has_unread_logs = !std::ranges::all_of(logs, [](const auto& log) { return log.second.known; });
   index(number, found.entries, Origin::source);
 }
 
 void SegmentStore::Impl::index(std::uint64_t number, std::span<const LogEntry> entries, Origin origin) {
   Held& held = logs.at(number);
-  std::map<SliceKey, std::vector<Located>> added;
-  for (const LogEntry& entry : entries) {
-    const SliceKey key{entry.slice, entry.stream};
-    added[key].push_back({entry, number});
-    const auto place = std::ranges::lower_bound(held.slices, key);
-    if (place == held.slices.end() || *place != key) held.slices.insert(place, key);
-    Part& part = held.parts[entry.stream];
-    part.oldest = std::min(part.oldest, entry.slice);
-    part.newest = std::max(part.newest, entry.slice);
-    const std::uint64_t cost = std::max<std::uint64_t>(entry.size, budget_bytes / max_segments + 1);
+  const auto slice_of = [](const LogEntry& entry) { return SliceKey{entry.slice, entry.stream}; };
+  std::vector<LogEntry> sorted(entries.begin(), entries.end());
+  if (!std::ranges::is_sorted(sorted, {}, slice_of)) std::ranges::stable_sort(sorted, {}, slice_of);
+  const std::ptrdiff_t known = std::ssize(held.slices);
+  const std::uint64_t least_cost = budget_bytes / max_segments + 1;
+  for (auto first = sorted.begin(); first != sorted.end();) {
+    const SliceKey key = slice_of(*first);
+    const std::span own(first, std::ranges::upper_bound(first, sorted.end(), key, {}, slice_of));
+    first += std::ssize(own);
+    if (!std::binary_search(held.slices.begin(), held.slices.begin() + known, key)) held.slices.push_back(key);
+    std::uint64_t cost = 0;
+    for (const LogEntry& entry : own) cost += std::max<std::uint64_t>(entry.size, least_cost);
+    Part& part = held.parts[key.second];
+    part.oldest = std::min(part.oldest, key.first);
+    part.newest = std::max(part.newest, key.first);
     part.cost_bytes += cost;
     held.cost_bytes += cost;
     if (origin == Origin::copy) part.copied_bytes += cost;
-  }
-  for (auto& [key, list] : added) {
     SliceIndex& slice = slices[key];
     segments -= slice.segments.size();
-    slice.merge(std::move(list));
+    slice.merge(own, number);
     segments += slice.segments.size();
   }
+  std::ranges::inplace_merge(held.slices, held.slices.begin() + known);
 }
 
-Located* SegmentStore::Impl::find(StreamId stream, SliceId slice, segment::Key key) {
+const SliceIndex& SegmentStore::Impl::index_of(StreamId stream, SliceId slice) const {
+  static const SliceIndex kEmpty;
   const auto found = slices.find({slice, stream});
-  return found == slices.end() ? nullptr : found->second.find(key);
+  return found == slices.end() ? kEmpty : found->second;
 }
 
 void SegmentStore::Impl::recount() {
@@ -115,14 +121,15 @@ bool SegmentStore::Impl::crowded() const { return shares.needed_bytes() > usable
 void SegmentStore::Impl::forget_damaged(const Located& read, bool unreadable) {
   const LogEntry& entry = read.entry;
   const std::scoped_lock lock(mutex);
-  const Located* now = find(entry.stream, entry.slice, entry.key);
-  if (now == nullptr || now->log != read.log || now->entry.offset != entry.offset) return;
+  const Indexed* now = find(entry);
+  if (now == nullptr || now->log != read.log || now->offset != entry.offset) return;
   SliceIndex& slice = slices.at({entry.slice, entry.stream});
   slice.segments.erase(slice.position(entry.key));
+  Damage& harm = damage[{entry.slice, entry.stream}];
   if (unreadable) {
-    slice.unreadable.push_back(entry.key);
+    harm.unreadable.push_back(entry.key);
   } else {
-    slice.intact = false;
+    harm.is_corrupt = true;
   }
   ++logs.at(read.log).suspects;
   --segments;
@@ -131,15 +138,11 @@ void SegmentStore::Impl::forget_damaged(const Located& read, bool unreadable) {
   suspects.add(read);
 }
 
-bool SegmentStore::Impl::has_unread_logs() const {
-  return !std::ranges::all_of(logs, [](const auto& log) { return log.second.known; });
-}
-
 void SegmentStore::Impl::reexamine() {
   std::unique_lock lock(mutex);
   for (std::size_t left = suspects.due(); left > 0; --left) {
     const Located at = suspects.take();
-    const auto lacked = [&] { return logs.contains(at.log) && !find(at.entry.stream, at.entry.slice, at.entry.key); };
+    const auto lacked = [&] { return logs.contains(at.log) && !find(at.entry); };
     if (lacked()) {
       std::vector<Fetch> fetch{{at, logs.at(at.log).log}};
       lock.unlock();
@@ -149,7 +152,7 @@ void SegmentStore::Impl::reexamine() {
     }
     if (logs.contains(at.log)) --logs.at(at.log).suspects;
     if (!lacked()) continue;
-    slices[{at.entry.slice, at.entry.stream}].merge({at});
+    slices[{at.entry.slice, at.entry.stream}].merge({&at.entry, 1}, at.log);
     ++segments;
     ++usage.regained;
   }
@@ -157,7 +160,7 @@ void SegmentStore::Impl::reexamine() {
 
 void SegmentStore::Impl::tidy() {
   if (over_quota) probe();
-  if (has_unread_logs() && recovery.due()) {
+  if (has_unread_logs && recovery.due()) {
     for (const auto& [number, held] : logs) {
       if (!held.known) recover(number);
     }
@@ -189,8 +192,14 @@ SegmentStore::Appended SegmentStore::append(std::span<const Item> items, Origin 
   {
     const std::scoped_lock lock(impl_->mutex);
     if (impl_->usage.failed) return Appended::failed;
-    std::erase_if(added,
-                  [&](const Item* item) { return impl_->find(item->stream, item->header.slice, item->header.key); });
+    const Item* last = nullptr;
+    const SliceIndex* slice = nullptr;
+    std::erase_if(added, [&](const Item* item) {
+      if (last == nullptr || last->stream != item->stream || last->header.slice != item->header.slice)
+        slice = &impl_->index_of(item->stream, item->header.slice);
+      last = item;
+      return slice->find(item->header.key) != nullptr;
+    });
   }
   if (added.empty()) return Appended::synced;
 
@@ -217,22 +226,23 @@ void SegmentStore::tidy() {
 
 SegmentStore::Listing SegmentStore::list(StreamId stream, SliceId slice) const {
   const std::scoped_lock lock(impl_->mutex);
-  const auto found = impl_->slices.find({slice, stream});
-  Listing listing{.blind = impl_->has_unread_logs()};
-  if (found == impl_->slices.end()) return listing;
-  const auto is_lacking = [&](segment::Key key) { return found->second.find(key) == nullptr; };
-  std::ranges::copy_if(found->second.unreadable, std::back_inserter(listing.unreadable), is_lacking);
-  const bool hides_any = !listing.unreadable.empty();
-  listing.intact = found->second.intact && !hides_any;
-  listing.blind |= hides_any;
-  listing.headers.reserve(found->second.segments.size());
-  for (const Located& each : found->second.segments) listing.headers.push_back(each.entry.header());
+  const SliceIndex& index = impl_->index_of(stream, slice);
+  Listing listing{.blind = impl_->has_unread_logs};
+  if (const auto harm = impl_->damage.find({slice, stream}); harm != impl_->damage.end()) {
+    const auto is_lacking = [&](segment::Key key) { return index.find(key) == nullptr; };
+    std::ranges::copy_if(harm->second.unreadable, std::back_inserter(listing.unreadable), is_lacking);
+    const bool hides_any = !listing.unreadable.empty();
+    listing.intact = !harm->second.is_corrupt && !hides_any;
+    listing.blind |= hides_any;
+  }
+  listing.headers.reserve(index.segments.size());
+  for (const Indexed& each : index.segments) listing.headers.push_back(each.in({slice, stream}).entry.header());
   return listing;
 }
 
 bool SegmentStore::has_unread_logs() const {
   const std::scoped_lock lock(impl_->mutex);
-  return impl_->has_unread_logs();
+  return impl_->has_unread_logs;
 }
 
 std::vector<StreamWindow> SegmentStore::windows_before(StreamWindow before, std::size_t limit) const {
@@ -253,16 +263,20 @@ std::vector<Blob> SegmentStore::read(StreamId stream, SliceId slice, std::span<c
   std::size_t bytes = 0;
   {
     const std::scoped_lock lock(impl_->mutex);
+    const SliceIndex& index = impl_->index_of(stream, slice);
+    fetches.reserve(std::min(keys.size(), index.segments.size()));
     for (const segment::Key key : keys) {
-      const Located* at = impl_->find(stream, slice, key);
-      if (at == nullptr) continue;
-      fetches.push_back({*at, impl_->logs.at(at->log).log, impl_->recent.find(at->entry)});
-      bytes += at->entry.size;
+      const Indexed* found = index.find(key);
+      if (found == nullptr) continue;
+      const Located at = found->in({slice, stream});
+      fetches.push_back({at, impl_->logs.at(at.log).log, impl_->recent.find(at.entry)});
+      bytes += at.entry.size;
       if (bytes >= enough_bytes) break;
     }
   }
   read_all(fetches);
   std::vector<Blob> found;
+  found.reserve(fetches.size());
   for (Fetch& fetch : fetches) {
     if (fetch.bytes) {
       found.push_back(std::move(*fetch.bytes));
@@ -284,9 +298,9 @@ void SegmentStore::await_from(StreamId stream, SliceId slice) {
   impl_->recent.forget_before(stream, slice);
 }
 
-void SegmentStore::protect(std::map<StreamId, SliceId> keep_from) {
+void SegmentStore::protect(const std::map<StreamId, SliceId>& keep_from) {
   const std::scoped_lock lock(impl_->mutex);
-  if (!impl_->shares.protect(std::move(keep_from))) return;
+  if (!impl_->shares.protect(keep_from)) return;
   impl_->counted_fresh_bytes.reset();
   impl_->recent.forget_streams(
       [&](StreamId stream) { return !impl_->shares.is_needed(stream, std::numeric_limits<SliceId>::max()); });

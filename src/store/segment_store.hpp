@@ -88,7 +88,7 @@ class SegmentStore {
     std::vector<Part> parts;
   };
   struct Memory {
-    static constexpr std::size_t kBytesPerSegment = 100;  // in the index, so their number has a budget too
+    static constexpr std::size_t kBytesPerSegment = 64;  // in the index, so their number has a budget too
     std::size_t max_segments = 2'000'000;
     std::size_t recent_bytes = 320 * kMiB;  // of awaited segments, so that analysis need not read the disk
   };
@@ -122,7 +122,7 @@ class SegmentStore {
   void await_from(StreamId stream, SliceId slice);
 
   // Reports to come need each of these streams' slices from the one given on. They need all before the first call.
-  void protect(std::map<StreamId, SliceId> keep_from);
+  void protect(const std::map<StreamId, SliceId>& keep_from);
   // Replaces what it takes to be retired, which at first is nothing.
   void retire(Retired retired);
   // The peer is about to have its copies below these floors retired. Replaces the last such call.

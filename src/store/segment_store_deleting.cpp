@@ -38,11 +38,9 @@ std::vector<Fetch> SegmentStore::Impl::survivors(std::uint64_t number) const {
   std::vector<Fetch> found;
   const Held& held = logs.at(number);
   for (const SliceKey& key : held.slices) {
-    const auto slice = slices.find(key);
-    const bool may_go = retired.covers(key.second, window_of(key.first)) && !shares.is_needed(key.second, key.first);
-    if (slice == slices.end() || may_go) continue;
-    for (const Located& each : slice->second.segments) {
-      if (each.log == number) found.push_back({each, held.log});
+    if (retired.covers(key.second, window_of(key.first)) && !shares.is_needed(key.second, key.first)) continue;
+    for (const Indexed& each : index_of(key.second, key.first).segments) {
+      if (each.log == number) found.push_back({each.in(key), held.log});
     }
   }
   return found;
@@ -54,8 +52,10 @@ std::shared_ptr<SegmentLog> SegmentStore::Impl::forget(Logs::iterator log) {
   for (const SliceKey& key : held.slices) {
     const auto slice = slices.find(key);
     if (slice == slices.end()) continue;
-    segments -= std::erase_if(slice->second.segments, [&](const Located& each) { return each.log == log->first; });
-    if (slice->second.segments.empty()) slices.erase(slice);
+    segments -= std::erase_if(slice->second.segments, [&](const Indexed& each) { return each.log == log->first; });
+    if (!slice->second.segments.empty()) continue;
+    slices.erase(slice);
+    damage.erase(key);
   }
   usage.bytes -= held.disk_bytes;
   for (Writer& writer : old) {
@@ -193,6 +193,7 @@ std::vector<SegmentStore::LogSummary> SegmentStore::logs() const {
     summary.in_use = !held.known || number == impl_->fresh_number || impl_->shares.pins(held);
     summary.movable = held.can_be_moved();
     const double scale = static_cast<double>(summary.bytes) / static_cast<double>(held.cost_bytes + 1);
+    summary.parts.reserve(held.parts.size());
     for (const auto& [stream, part] : held.parts) {
       const WindowId first = window_of(part.oldest), last = window_of(part.newest);
       const auto bytes = static_cast<std::uint64_t>(scale * static_cast<double>(part.cost_bytes));

@@ -36,7 +36,8 @@ struct SegmentStore::Impl {
   Impl(Disk& given, std::uint64_t budget, Memory memory);
   // A segment that is there twice was restored or moved, so the later one wins. The caller holds `mutex`.
   void index(std::uint64_t number, std::span<const LogEntry> entries, Origin origin);
-  Located* find(StreamId stream, SliceId slice, segment::Key key);
+  const SliceIndex& index_of(StreamId stream, SliceId slice) const;  // which may be empty
+  const Indexed* find(const LogEntry& entry) const { return index_of(entry.stream, entry.slice).find(entry.key); }
   void recount();  // the caller holds `writing`
   // The same, when only the log of fresh segments may have grown. It takes a pass over all logs only if it must.
   void recount_fresh();
@@ -44,7 +45,6 @@ struct SegmentStore::Impl {
   bool crowded() const;
   // Unless it was deleted, or found and restored, while it was being read.
   void forget_damaged(const Located& read, bool unreadable);
-  bool has_unread_logs() const;
   void reexamine();
   // Lists what can be read of a log from an earlier boot, and is not listed yet.
   void recover(std::uint64_t number);
@@ -97,8 +97,10 @@ struct SegmentStore::Impl {
 
   std::mutex mutex;  // guards the rest, and is never held across the disk
   Logs logs;
+  bool has_unread_logs = false;    // which are not `known`, and so are never forgotten
   std::uint64_t fresh_number = 0;  // of the log that `fresh` writes, or 0
   std::map<SliceKey, SliceIndex> slices;
+  std::map<SliceKey, Damage> damage;  // of a few of those
   std::size_t segments = 0;
   // What the last count took the fresh log to cost; nothing if that count is out of date in any other way.
   std::optional<std::uint64_t> counted_fresh_bytes;
