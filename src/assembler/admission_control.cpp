@@ -176,12 +176,12 @@ void AdmissionControl::survey() {
       std::min(allowance_ + capacity_.per_second * static_cast<double>(elapsed) / kSecond, capacity_.per_second);
 }
 
-std::string AdmissionControl::obstacle() const {
+std::string AdmissionControl::obstacle(double units) const {
   if (demand_.jobs < options_.assured_jobs) return "";
   if (const std::size_t most = most_running_jobs(context_.memory); demand_.running >= most)
     return fmt::format("the peers' memory is enough for only {} jobs", most);
   if (lacks_connections(context_, demand_.sources)) return "the peers' memory is enough for no more connections";
-  if (capacity_.room <= 0) return capacity_.limit;
+  if (capacity_.room < std::min(units, units_of(kUsualWorkers))) return capacity_.limit;
   return allowance_ > 0 ? "" : "many jobs are starting, and it admits them a few at a time";
 }
 
@@ -205,11 +205,11 @@ Admit::Reply AdmissionControl::decide(const Admit& request) {
     return {.admitted = true, .earliest = grant->second.earliest};
   }
   if (has_place(context_.ledger().job(request.job), window)) return {.reason = "the job is being opened"};
-  if (waiting_.awaits_turn(request.job) || !obstacle().empty()) return keep_waiting(request);
+  const double units = units_of(request.workers == 0 ? kUsualWorkers : request.workers);
+  if (waiting_.awaits_turn(request.job) || !obstacle(units).empty()) return keep_waiting(request);
 
   // A long backlog is taken only from time that no other job is waiting for. But one that the cluster caused takes its
   // turn among those of the jobs that were running.
-  const double units = units_of(request.workers == 0 ? kUsualWorkers : request.workers);
   const WindowId backlog = began_in_outage(request) ? 0 : window - std::clamp<WindowId>(request.from, 0, window);
   const double with_backlog = units * std::max(static_cast<double>(backlog) / kShortWaitWindows, 1.0);
   const bool keeps_backlog =
@@ -248,7 +248,7 @@ std::size_t AdmissionControl::room() {
   const auto left = [](std::size_t most, std::size_t taken) { return most - std::min(most, taken); };
   const auto by_memory = static_cast<double>(
       lacks_connections(context_, demand_.sources) ? 0 : left(most_running_jobs(context_.memory), demand_.running));
-  const double jobs = std::clamp(std::ceil(capacity_.room / units_of(kUsualWorkers)), 0.0, by_memory);
+  const double jobs = std::clamp(std::floor(capacity_.room / units_of(kUsualWorkers)), 0.0, by_memory);
   return std::max(left(options_.assured_jobs, demand_.jobs), static_cast<std::size_t>(jobs));
 }
 

@@ -53,8 +53,8 @@ class AdmissionControl {
   void survey();
   // Whether the job no longer waits: it has a place here, or in another cell.
   bool is_placed(const std::string& job) const;
-  // Why no job can begin now; empty if one can.
-  std::string obstacle() const;
+  // Why no job of so many units can begin now; empty if one can. A large one needs only the room of a usual one.
+  std::string obstacle(double units = units_of(kUsualWorkers)) const;
   bool began_in_outage(const Admit& request) const;
   // When a job that is kept waiting is told that it is refused, and gives its backlog up.
   Nanos end_of_wait(const WaitingList::Entry& job, const Admit& request) const;

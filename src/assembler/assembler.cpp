@@ -39,6 +39,7 @@ void Assembler::note_change() {
     for (const auto& [name, work] : work_) stirred_.insert(name);
   }
   for (const auto& [name, head] : change.forgotten) stirred_.insert(name);
+  const WindowId open = context_.open_window();
   for (const std::string& name : change.jobs) {
     const auto work = work_.find(name);
     if (work == work_.end() || !work->second.elsewhere) stirred_.insert(name);
@@ -46,7 +47,7 @@ void Assembler::note_change() {
     if (work == work_.end() || job == nullptr) continue;
     const Step step = std::exchange(work->second.head, job->head) == job->head ? Step::seal : Step::publish;
     if (work->second.is_idle()) turns_.note_progress(step, work->second.stream);
-    if (work_of(context_, job) != Turnstile::Work::harmed_backlog) continue;
+    if (!has_backlog(*job, open) || !looks_harmed(context_, job->record->stream)) continue;
     for (Turnstile* each : {&gate_.turnstile(), &sealing_}) each->note_harmed_progress();
   }
 }

@@ -50,6 +50,14 @@ double part_held(const cluster::JobRecord& record) {
   return part * part * part;
 }
 
+// Of a job that has just begun. The peers' figures are of the last two seconds, and its backlog came at once.
+double seconds_arriving(const cluster::JobRecord& record, WindowId now) {
+  const auto age = static_cast<double>(now - record.opened),
+             backlog = static_cast<double>(record.opened - record.first);
+  if (age > kSendingAfterWindows) return 1;
+  return age <= 0 ? 0 : (age + (backlog <= kFirstBurstWindows ? backlog : 0)) / kSendingAfterWindows;
+}
+
 double sum(const Supply& supply, double CpuUse::*figure) {
   double total = 0;
   for (const auto& [peer, use] : supply.live) total += use.*figure;
@@ -77,6 +85,23 @@ double stalled_part(const Supply& supply, const Demand& demand) {
   return reports < kLeastFlow * due ? 1 - reports / due : 0;
 }
 
+// The peers' figures hold the cost of as many jobs as had reports meanwhile. Peers whose reports have stalled are idle,
+// which does not make their jobs cheap, and new jobs' first reports do not make the others dear.
+Demand as_reported(Demand demand, const Supply& supply) {
+  if (const double stalled = stalled_part(supply, demand); stalled > 0) {
+    demand.committed += stalled * demand.measured;
+    demand.measured *= 1 - stalled;
+    demand.measured_events *= 1 - stalled;
+  } else if (demand.late == 0 && demand.newest.jobs > 0) {
+    const double more = kLeastFlow * sum(supply, &CpuUse::reports) - static_cast<double>(demand.measured_jobs);
+    const double times = std::max(more, 0.0) / demand.newest.jobs;
+    demand.committed = std::max(demand.committed - times * demand.newest.units, 0.0);
+    demand.measured += times * demand.newest.units;
+    demand.measured_events += times * demand.newest.events;
+  }
+  return demand;
+}
+
 }  // namespace
 
 bool has_place(const cluster::Job* job, WindowId now) {
@@ -92,11 +117,11 @@ Demand Demand::of(const cluster::LedgerState& ledger, WindowId now) {
   for (const auto& [name, job] : ledger.jobs) {
     if (!has_place(&job, now)) continue;
     const bool runs = job.record->last == cluster::JobRecord::kOpen;
-    const bool is_late =
-        runs && (std::max(job.record->next, job.record->opened) + kLateAfterWindows < now ||
-                 std::distance(job.manifests.upper_bound(job.head), job.manifests.end()) >= kLateWithQueued);
+    const bool is_new = job.record->opened + kLateAfterWindows >= now;
+    const bool has_queue = std::distance(job.manifests.upper_bound(job.head), job.manifests.end()) >= kLateWithQueued;
+    const bool is_late = runs && !is_new && (job.record->next + kLateAfterWindows < now || has_queue);
     const cluster::Manifest* latest = job.manifests.empty() ? nullptr : job.manifests.rbegin()->second.get();
-    const bool is_measured = runs && !is_late && job.head >= job.record->opened + kMeasuredAfterWindows &&
+    const bool is_measured = runs && !is_late && !has_queue && job.head >= job.record->opened + kMeasuredAfterWindows &&
                              latest != nullptr && !latest->keys.empty();
     const std::uint32_t workers = job.table->current().workers();
     const double part = part_held(*job.record), units = part * units_of(workers == 0 ? kUsualWorkers : workers);
@@ -104,7 +129,12 @@ Demand Demand::of(const cluster::LedgerState& ledger, WindowId now) {
     if (latest != nullptr) demand.events += part * static_cast<double>(latest->events);
     demand.measured_jobs += is_measured ? 1 : 0;
     if (is_measured) demand.measured_events += static_cast<double>(latest->events);
-    if (!is_measured && !is_late && runs && now >= job.record->opened + kSendingAfterWindows) demand.sending += units;
+    if (!is_measured && !is_late && runs) demand.sending += units * seconds_arriving(*job.record, now);
+    if (runs && is_new && latest != nullptr && job.head >= job.record->first) {
+      ++demand.newest.jobs;
+      demand.newest.units += units;
+      demand.newest.events += static_cast<double>(latest->events);
+    }
     places += part;
     demand.running += runs ? 1 : 0;
     demand.sources += runs ? job.table->current().sources.size() : 0;
@@ -128,12 +158,7 @@ Capacity measured_capacity(const Supply& supply, Demand demand, std::size_t many
   const double usual_events = demand.measured_events / (demand.measured + many);
   const double events =
       (std::max(supply.events - demand.measured_events, 0.0) + usual_events * many) / (demand.sending + many);
-  // Peers whose reports have stalled are idle, which does not make their jobs cheap.
-  if (const double stalled = stalled_part(supply, demand); stalled > 0) {
-    demand.committed += stalled * demand.measured;
-    demand.measured *= 1 - stalled;
-    demand.measured_events *= 1 - stalled;
-  }
+  demand = as_reported(demand, supply);
   const double bare_unit =
       (own + kUsualUnitCores * many) / (demand.measured + demand.measured_events / kEventsInUnit + many);
   const double doubt = kUsualCostDoubt * many / (demand.measured + many);

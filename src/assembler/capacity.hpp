@@ -29,8 +29,12 @@ struct Demand {
   std::size_t sources = 0;                 // of those that run
   std::size_t late = 0;                    // whose reports are behind
   double measured = 0, committed = 0;      // units
-  double sending = 0;                      // those of the committed units whose events have been arriving for seconds
+  double sending = 0;                      // the seconds of committed units' events that arrive in a second
   double measured_events = 0, events = 0;  // in a window, of the measured jobs and of all
+  // The jobs that have lately had their first reports, which come several at once.
+  struct {
+    double jobs = 0, units = 0, events = 0;
+  } newest;
 
   static Demand of(const cluster::LedgerState& ledger, WindowId now);
 };

@@ -15,6 +15,11 @@ bool is_small(const cluster::Manifest& manifest);
 // Sets the span's `grouped` and `rotating`.
 void plan_groups(const cluster::LedgerState& ledger, wire::Span& span);
 
+// Swaps the first two holders of groups until no swap evens out the peers' analysis, starting from the latest span's
+// order. Both are sent the segments, so nothing moves. Chance, or a lost peer, would give one a fifth more than
+// another.
+void level_groups(const cluster::LedgerState& ledger, wire::Span& span);
+
 // A stream whose group has the number of the job's group of reports, so that as a rule the same peers have both.
 StreamId stream_for(const std::string& job, WindowId now, std::uint64_t random);
 

@@ -5,6 +5,7 @@
 #include "assembler/capacity.hpp"
 #include "assembler/grouping.hpp"
 #include "base/assert.hpp"
+#include "wire/backlog.hpp"
 
 namespace holdup::assembler {
 namespace {
@@ -15,6 +16,7 @@ constexpr Nanos kLead = kSecond;
 constexpr Nanos kNextPlannerAfter = 300 * kMillisecond;
 constexpr Nanos kPlanEvery = 100 * kMillisecond;
 constexpr Nanos kFoundersEnrolWithin = 3 * kSecond;
+constexpr Nanos kReturnersAnswerWithin = 400 * kMillisecond, kReturnersFollowWithin = kSecond;
 constexpr std::size_t kSpansPerReply = 16;
 
 }  // namespace
@@ -79,6 +81,7 @@ wire::Span Planner::plan(WindowId first, WindowId last, const Seating& seating) 
   span.splits = plan_splits(context_.ledger(), seating, split_rule_);
   plan_groups(context_.ledger(), span);
   if (span.grouped) span.groups = seating.groups(wire::kGroups);
+  level_groups(context_.ledger(), span);
   HOLDUP_ASSERT(span.is_valid());
   return span;
 }
@@ -92,6 +95,17 @@ bool Planner::awaits_founders() {
   return waited_for_founders_ < kFoundersEnrolWithin;
 }
 
+bool Planner::awaits_returners(WindowId windows) {
+  const auto is_returning = [this](const auto& peer) {
+    const auto& health = context_.roll.health(peer.first);
+    return peer.second->is_to_stay() &&
+           (health ? !health->following : context_.roll.silent_for(peer.first) < kReturnersAnswerWithin);
+  };
+  const bool any = windows > wire::kBacklogWindows && std::ranges::any_of(context_.ledger().peers, is_returning);
+  waited_for_returners_ = any ? waited_for_returners_ + kPlanEvery : 0;
+  return any && waited_for_returners_ <= kReturnersFollowWithin;
+}
+
 wire::Task<> Planner::keep_ahead() {
   for (;;) {
     co_await wire::sleep(context_.loop, kPlanEvery);
@@ -103,7 +117,7 @@ wire::Task<> Planner::keep_ahead() {
 
     const WindowId first = std::max(end + 1, window_at(time->now) - kReachBackWindows);
     const Seating seating = choose_seats();
-    if (seating.seats().empty() || awaits_founders()) continue;
+    if (seating.seats().empty() || awaits_founders() || awaits_returners(window_at(time->now) - first)) continue;
     wire::Span span = plan(first, window_at(time->now + kLead), seating);
     span.shed = shedder_.plan(span.last);
     ledger::Transaction append{{{cluster::keys::kPlan, context_.ledger().plan_revision}},

@@ -24,11 +24,14 @@ class Planner {
   wire::Span plan(WindowId first, WindowId last, const Seating& seating) const;
   // A new cluster's first span waits a little for the peers that its zones or its tolerance need.
   bool awaits_founders();
+  // An outage's windows are all in one span, so a peer that it leaves out does none of their work. It waits a little
+  // for those that are back, and have yet to answer or to read the ledger.
+  bool awaits_returners(WindowId windows);
 
   cluster::Context& context_;
   const cells::Routing& routing_;
   SplitRule split_rule_;
-  Nanos waited_for_founders_ = 0;
+  Nanos waited_for_founders_ = 0, waited_for_returners_ = 0;
   Shedder shedder_{context_};
   Suspects suspects_;
   wire::Scope scope_;

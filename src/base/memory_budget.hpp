@@ -23,7 +23,7 @@ struct MemoryBudget {
   std::size_t peer_requests = percent(2, 256 * kMiB);
   std::size_t connections = percent(3);                  // their buffers, and replies that have not been read
   std::size_t recent_segments = percent(6, 320 * kMiB);  // so that analysis need not read the disk
-  std::size_t segment_index = percent(4, 200 * kMiB);
+  std::size_t segment_index = percent(4);
   std::size_t copies = percent(3, 256 * kMiB);  // segments on their way to another peer's disk
   std::size_t slices = percent(35);             // being loaded, decoded, or kept for the next question
   std::size_t windows = percent(15);            // being sealed, analysed or written up

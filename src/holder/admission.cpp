@@ -111,7 +111,8 @@ PutStatus Admission::admit_segment(const wire::Put& request, const Committer::It
     if (const PutStatus status = status_of(item.stream, slice, worker); status != PutStatus::stored) return status;
     OpenStream& stream = streams_[item.stream];
     const Nanos heard_until = stream.heard_until[worker] = context_.loop.now() + kHeardFor;
-    const std::optional<std::uint64_t> left = room_after(stream, window_of(slice), bytes);
+    const bool has_room = cleared && window_of(cleared->slice) == window_of(slice) && bytes <= cleared->bytes;
+    const auto left = has_room ? cleared->bytes - bytes : room_after(stream, window_of(slice), bytes);
     if (!left) return PutStatus::retry;
     const auto span = context_.ledger().span_of(window_of(slice));
     cleared = {&stream, span, slice, span->shard_of(item.stream, worker), bytes + *left, heard_until};

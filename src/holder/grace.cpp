@@ -24,6 +24,14 @@ void catch_up(OpenStream& stream, const cluster::Poll& poll, const cluster::Ledg
   }
 }
 
+// Behind a backlog a stream has hundreds of windows.
+void withhold_grace(OpenStream& stream) {
+  if (!stream.grace.keeps_any_out()) return;
+  for (auto& [number, window] : stream.windows) {
+    if (window.grace_from) window.grace_withheld += stream.grace.withheld_from(number);
+  }
+}
+
 // Starts the grace of each window that has closed since the last call.
 void begin_graces(OpenStream& stream, const cluster::LedgerState& ledger, WindowId open) {
   WindowId& window = stream.grace_begun_before;
@@ -91,9 +99,7 @@ wire::Task<> Grace::count() {
       const cluster::Job* job = stream.grace.keeps_any_out() ? context_.ledger().job(stream.name) : nullptr;
       const bool reports_due = job != nullptr && job->head < job->record->sealed;
       stream.grace.tick(now, takes_present, open, reports_due, stream.record->next, stream.record->opened);
-      for (auto& [number, window] : stream.windows) {
-        if (window.grace_from) window.grace_withheld += stream.grace.withheld_from(number);
-      }
+      withhold_grace(stream);
       begin_graces(stream, context_.ledger(), open);
     }
   }

@@ -71,6 +71,16 @@ TEST(Capacity, CountsJobsThatHaveNoReportYetByTheEventsThatTheyBring) {
   EXPECT_LT(jobs_in(supply, demand), 0);
 }
 
+// Half of 600 jobs that take 5 ms each are new, and have their reports already.
+TEST(Capacity, CountsTheFirstReportsOfNewJobsOnce) {
+  auto [supply, demand] = steady({.cores = 4, .busy = 1, .own = 1}, 600);
+  const double settled = jobs_in(supply, demand);
+  demand = steady({}, 300).second;
+  demand.committed = demand.sending = 300 * kJobUnits;
+  demand.newest = {300, 300 * kJobUnits, 300 * kJobEvents};
+  EXPECT_THAT(jobs_in(supply, demand), testing::AllOf(testing::Gt(0.7 * settled), testing::Le(settled)));
+}
+
 TEST(Capacity, DoesNotTakeIdlePeersForCheapJobsWhileReportsStallOrAPeerStarts) {
   auto [supply, demand] = steady({.cores = 4, .busy = 0.3, .own = 0.3}, 600);
   EXPECT_GT(jobs_in(supply, demand), 1000);
@@ -119,9 +129,27 @@ TEST(Demand, AStoppedJobCountsLittleIfItWasShort) {
   EXPECT_EQ(demand_after(30).committed, kJobUnits);
 }
 
+TEST(Demand, TheQueueOfAJobsFirstWindowsIsNoLateness) {
+  constexpr WindowId kFirst = 1000;
+  cluster::Stored<cluster::JobRecord> record;
+  record.first = record.opened = kFirst;
+  record.next = kFirst + 7;
+  cluster::Stored<cluster::SourceTable> table;
+  table.runs.emplace_back();
+  cluster::LedgerState ledger;
+  cluster::Job& job = ledger.jobs["job"];
+  job.record = std::make_shared<decltype(record)>(record);
+  job.table = std::make_shared<decltype(table)>(table);
+  for (WindowId window = kFirst; window < record.next; ++window)
+    job.manifests[window] = std::make_shared<cluster::Stored<cluster::Manifest>>();
+  EXPECT_EQ(Demand::of(ledger, kFirst + 7).late, 0);
+  EXPECT_EQ(Demand::of(ledger, kFirst + 7).committed, kJobUnits);
+  EXPECT_EQ(Demand::of(ledger, kFirst + 11).late, 1);
+}
+
 struct Load {
   CpuUse each;
-  std::size_t jobs = 0, late = 0, starting = 0;
+  std::size_t jobs = 0, late = 0, starting = 0, newest = 0;
   double flow = 1, more_events = 0;
 
   double room() const {
@@ -138,6 +166,8 @@ struct Load {
     demand.measured_events -= static_cast<double>(late) * kJobEvents;
     demand.committed = static_cast<double>(late + starting) * kJobUnits;
     demand.jobs = demand.running = jobs + starting;
+    const auto some = static_cast<double>(newest);
+    demand.newest = {some, some * kJobUnits, some * kJobEvents};
     return std::max(jobs_in(supply, demand), 0.0);
   }
 };
@@ -160,6 +190,8 @@ TEST(Capacity, MoreLoadOrMoreLatenessNeverGivesMoreRoom) {
        }}};
   for (int round = 0; round < 20'000; ++round) {
     Load load{.each{.cores = std::pow(256, part()) / 4}, .jobs = some_of(4000)};
+    load.starting = load.newest = some_of(200);
+    load.flow += part();
     load.each.own = load.each.cores * part() * part();
     load.each.busy = load.each.own * (1 + 2 * part());
     load.each.loop = std::min(load.each.own, 1.0) * part();

@@ -4,6 +4,7 @@
 
 #include "assembler/opening.hpp"
 #include "assembler/scripted_source.hpp"
+#include "assembler/seating.hpp"
 
 namespace holdup::assembler {
 namespace {
@@ -29,6 +30,52 @@ TEST(Grouping, OnlyAFleetsSmallJobsAreGrouped) {
   plan_groups(ledger, span);
   EXPECT_TRUE(span.grouped);
   EXPECT_THAT(span.rotating, testing::ElementsAre(2, 3));
+}
+
+// Six peers, of which the last is lost.
+class Levelling : public testing::Test {
+ protected:
+  Levelling() {
+    for (const char* peer : {"a", "b", "c", "d", "e", "f"})
+      ledger.peers[peer] = std::make_shared<cluster::Stored<cluster::PeerRecord>>();
+    for (StreamId stream = 1; stream <= 1200; ++stream) add_job(ledger, stream, 8, 8000);
+  }
+  wire::Span plan() const {
+    const Seating seating(ledger, {"a", "b", "c", "d", "e"});
+    return {.seats = seating.seats(), .groups = seating.groups(wire::kGroups), .grouped = true};
+  }
+  wire::Span levelled() const {
+    wire::Span span = plan();
+    level_groups(ledger, span);
+    return span;
+  }
+  static int most_groups_led(const wire::Span& span) {
+    std::vector<int> led(span.seats.size());
+    for (const wire::HolderSet& set : span.groups) ++led[set.front()];
+    return std::ranges::max(led);
+  }
+
+  cluster::LedgerState ledger;
+};
+
+TEST_F(Levelling, SharesALostPeersWorkOutAndMovesNoSegments) {
+  const wire::Span before = plan(), after = levelled();
+  EXPECT_GT(most_groups_led(before), 12);
+  EXPECT_EQ(most_groups_led(after), 12);
+  for (wire::GroupId group = 0; group < wire::kGroups; ++group) {
+    EXPECT_TRUE(std::ranges::is_permutation(before.groups[group], after.groups[group]));
+    EXPECT_EQ(before.groups[group].back(), after.groups[group].back());
+  }
+}
+
+TEST_F(Levelling, IsNotUndoneByAJobThatComesOrGoes) {
+  const wire::Span first = levelled();
+  ledger.spans[1] = std::make_shared<cluster::Stored<wire::Span>>(first);
+  for (StreamId stream = 1; stream <= wire::kGroups; ++stream) {
+    ledger.jobs.erase(std::to_string(stream));
+    EXPECT_EQ(levelled().groups, first.groups);
+    add_job(ledger, stream, 8, 8000);
+  }
 }
 
 TEST(Grouping, AStreamTellsItsGroupAndItsBirthWhateverIsDrawn) {

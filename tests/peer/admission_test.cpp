@@ -1,7 +1,6 @@
 // A cluster that is offered more jobs than its CPU can carry.
 #include <gmock/gmock.h>
 
-#include "analysis/open_bugs.hpp"
 #include "peer/hazards.hpp"
 #include "segment/envelope.hpp"
 #include "sim/source.hpp"
@@ -11,7 +10,6 @@ namespace {
 
 using testing::AllOf;
 using testing::Ge;
-using testing::Gt;
 using testing::HasSubstr;
 using testing::Le;
 
@@ -91,14 +89,17 @@ TEST_F(Admission, KeepsTheAdmittedJobsOnTimeThroughAPeersLossAndTellsTheOthers) 
   const WindowId steady = now();
   run(10);
   const std::vector<std::string> admitted = watched();
-  EXPECT_OPEN_BUG(2112, admitted.size(), Ge(kLeastFit));
-  EXPECT_THAT(admitted.size(), AllOf(Gt(kAssured), Le(kMostFit)));
+  EXPECT_THAT(admitted.size(), AllOf(Ge(kLeastFit), Le(kMostFit)));
   EXPECT_LT(longest_delay(steady), 2 * kSecond);
-  for (const auto& [address, peer] : peers) EXPECT_EQ(refused_at(address), kOffered - admitted.size());
+  // The last room may be found at any time, and its job has no report yet.
+  for (const auto& [address, peer] : peers) {
+    EXPECT_EQ(refused_at(address), kOffered - peer.status()->jobs.size());
+    EXPECT_LE(peer.status()->jobs.size(), std::min(admitted.size() + 1, kMostFit));
+  }
   EXPECT_THAT(peers.at("c").status()->admission->reason, HasSubstr("% busy"));
   EXPECT_TRUE(is_healthy());
   for (const auto& [job, source] : sources) {
-    if (std::ranges::count(admitted, job) > 0) continue;
+    if (peers.at("a").status()->job(job) != nullptr) continue;
     EXPECT_THAT(told[job], HasSubstr("the cluster is full"));
     EXPECT_TRUE(oracle.reports(job).empty());
   }

@@ -142,6 +142,23 @@ TEST_F(Fleet, AsksNoQuestionsAboutASliceThatItFailedToFetch) {
   check_all();
 }
 
+TEST_F(Fleet, APeerThatIsBackAMomentLateStillSharesAnOutagesBacklog) {
+  for (auto& [address, peer] : peers) peer.kill();
+  stage.world.run_for(30 * kSecond);
+  const WindowId away = window_at(stage.world.now()) - 10;
+  for (const char* address : {"a", "b", "d", "e"}) peers.at(address).start();
+  stage.world.run_for(150 * kMillisecond);
+  peers.at("c").start();
+  stage.world.run_for(kSecond);
+  std::size_t seats = 0;
+  for (const auto& [key, write] : stage.ledger.contents()) {
+    const auto span = key.starts_with("span/") ? unpack<wire::Span>(*write.value) : wire::Span{};
+    if (span.first <= away && away <= span.last) seats = span.seats.size();
+  }
+  EXPECT_EQ(seats, peers.size());
+  check_all();
+}
+
 // Each call then takes 2 to 4 s, as when every peer's loop has a long queue.
 TEST_F(Fleet, GoesOnPublishingWhileEveryCallOutlastsItsUsualTimeout) {
   for (int tenths = 1; tenths <= 10; ++tenths) {
