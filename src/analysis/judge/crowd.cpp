@@ -32,10 +32,10 @@ Ratio slowness_of_next_in_line(const Case& now, const std::vector<Witness>& work
 
 }  // namespace
 
-void allow_for_the_crowd(const Case& now, std::vector<Witness>& workers, Past& next) {
+void allow_for_the_crowd(const Case& now, const Symptom& symptom, std::vector<Witness>& workers, Past& next) {
   Ratio& usual = next.work.next_in_line;
   const bool has_a_fault = now.before.harmed && now.before.incident.finding.confirmed;
-  if (!has_a_fault && !now.mostly_missing())
+  if (!has_a_fault && symptom.halted.empty() && !now.mostly_missing())
     usual = now.learn(usual, slowness_of_next_in_line(now, workers), now.before.age);
   if (usual == 0) return;
   for (Witness& worker : workers) {
@@ -50,6 +50,11 @@ void allow_for_the_crowd(const Case& now, std::vector<Witness>& workers, Past& n
 }
 
 bool has_a_crowd(const Case& now) { return now.before.work.next_in_line >= log_of(kMarked); }
+
+bool is_in_the_crowd(const Case& now, WorkerId id) {
+  const WorkerFacts& worker = now.seen.workers.at(id);
+  return has_a_crowd(now) && worker.vitals.steal_ns > times(worker.total(&WorkerSummary::busy), kAllowance);
+}
 
 bool is_of_the_crowd(const Case& now, const Finding& finding) {
   return has_a_crowd(now) && finding.cause == Cause::slow_core && finding.cause_part > 0;

@@ -6,14 +6,17 @@
 #pragma once
 
 #include "analysis/judge/hierarchy.hpp"
+#include "analysis/judge/symptom.hpp"
 
 namespace holdup::analysis {
 
 // Leaves each of `workers` the excess that the job would gain without it, and brings the crowd in `next` up to date.
-void allow_for_the_crowd(const Case& now, std::vector<Witness>& workers, Past& next);
+void allow_for_the_crowd(const Case& now, const Symptom& symptom, std::vector<Witness>& workers, Past& next);
 
 // Whether the job has such a crowd, in which the next in line is markedly slow.
 bool has_a_crowd(const Case& now);
+// Whether the worker's machine is one of that crowd in this window.
+bool is_in_the_crowd(const Case& now, WorkerId id);
 // Whether it names a machine of that crowd, for the time that its host takes.
 bool is_of_the_crowd(const Case& now, const Finding& finding);
 

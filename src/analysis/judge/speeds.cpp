@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "analysis/judge/cause.hpp"
+#include "analysis/judge/crowd.hpp"
 #include "analysis/judge/measures/series.hpp"
 #include "analysis/judge/overruns.hpp"
 #include "analysis/judge/visits.hpp"
@@ -121,12 +122,13 @@ bool is_in_a_stream(const Case& now, const Stage& stage) {
 }
 
 // The median leaves out a few instances that have a fault, and a change that all share. The cap leaves out the one
-// window in which half of them get a fault.
+// window in which half of them get a fault. A large job's past keeps only its oddest instances, which are those of a
+// crowd if it has one. What their hosts take says nothing of the stage.
 void note_unrest(const Case& now, const Stage& before, Stage& stage) {
   std::vector<Ratio> moves;
   for (const auto& [id, instance] : stage.instances) {
     const auto old = before.instances.find(id);
-    if (instance.age == 0 && instance.cost > 0 && old != before.instances.end() && old->second.cost > 0)
+    if (instance.age == 0 && instance.cost > 0 && old != before.instances.end() && old->second.cost > 0 && !is_in_the_crowd(now, id))
       moves.push_back(log_of(ratio(instance.cost, old->second.cost)));
   }
   if (moves.size() < kManyRuns || (now.span > 1 && !is_in_a_stream(now, stage))) return;

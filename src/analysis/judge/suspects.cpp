@@ -101,7 +101,7 @@ void set_side_by_side(const Case& now, std::vector<Finding>& suspects) {
 
 // Where work goes to the least loaded, a very slow worker's like get more, through no fault of theirs. But they get no
 // more than its share, and none if it keeps that. Among hundreds of machines, several are very slow in most
-// windows, and what they leave keeps no one worker in overtime.
+// windows. What they leave is usual, and keeps no one worker in overtime.
 void excuse_displaced_work(const Case& now, const Past& next, WorkExcess& work) {
   const auto load_of = [&](const std::string& op, WorkerId id) {
     const Stage& stage = next.stages.at(op);
@@ -112,7 +112,7 @@ void excuse_displaced_work(const Case& now, const Past& next, WorkExcess& work) 
   const auto is_lame = [](const Witness& worker) { return worker.finding && worker.slowness >= log_of(kOverdue); };
   std::map<std::string, std::vector<WorkerId>> lame;
   for (const Witness& worker : work.dearer) {
-    if (is_lame(worker)) lame[worker.finding->op].push_back(worker.id.first);
+    if (is_lame(worker) && !is_in_the_crowd(now, worker.id.first)) lame[worker.finding->op].push_back(worker.id.first);
   }
   std::erase_if(work.more, [&](const Finding& more) {
     if (is_in_overtime(now, more.witness.first)) return false;
@@ -187,7 +187,7 @@ std::vector<Finding> find_suspects(const Case& now, const Symptom& symptom, Past
   WorkExcess work = excess_in_work(now, symptom, next);
   const std::vector<Witness> links = excess_in_links(now, work.dearer, next);
   if (now.mostly_missing()) return {};
-  allow_for_the_crowd(now, work.dearer, next);
+  allow_for_the_crowd(now, symptom, work.dearer, next);
   allow_for_newcomers(now, symptom, work.dearer, next);
   excuse_displaced_work(now, next, work);
   if (std::optional<Finding> narrow = find_narrow_stage(now, next); narrow)
