@@ -128,7 +128,8 @@ void note_unrest(const Case& now, const Stage& before, Stage& stage) {
   std::vector<Ratio> moves;
   for (const auto& [id, instance] : stage.instances) {
     const auto old = before.instances.find(id);
-    if (instance.age == 0 && instance.cost > 0 && old != before.instances.end() && old->second.cost > 0 && !is_in_the_crowd(now, id))
+    if (instance.age == 0 && instance.cost > 0 && old != before.instances.end() && old->second.cost > 0 &&
+        !is_in_the_crowd(now, id))
       moves.push_back(log_of(ratio(instance.cost, old->second.cost)));
   }
   if (moves.size() < kManyRuns || (now.span > 1 && !is_in_a_stream(now, stage))) return;
