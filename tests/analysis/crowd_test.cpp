@@ -80,7 +80,9 @@ TEST(Crowd, TheWorkThatItLeavesDoesNotExcuseAHotKey) {
 }
 
 TEST(Crowd, ItDoesNotMakeALargeStageRestless) {
-  const auto theft = [](WorkerId id, int window) { return id % 2 == 1 && id < 600 ? usual_theft(id * 8 + 1, window, 1) : 100; };
+  const auto theft = [](WorkerId id, int window) {
+    return id % 2 == 1 && id < 600 ? usual_theft(id * 8 + 1, window, 1) : 100;
+  };
   EXPECT_LT(past_after(robbed_ranks(800, theft)).stages.begin()->second.unrest, log_of(kNotable) / 2);
 }
 
@@ -88,9 +90,11 @@ TEST(Crowd, ItDoesNotMakeALargeStageRestless) {
 TEST(Crowd, AFocusTellsBurstsFromFaultsAsTheWholeJobDoes) {
   const auto theft = [](WorkerId id, int window) { return id == 1 + window / 2 * 7U % 48 ? 520 : 100; };
   std::vector<SealedWindow> windows = robbed_scorers(theft);
-  const std::set<std::string> of_whole = answers(reports(windows), 12);
+  const std::vector<Json> whole = reports(windows);
   for (SealedWindow& window : windows) window.spec.focus = 40;
-  EXPECT_EQ(answers(reports(windows), 12), of_whole);
+  const std::vector<Json> focused = reports(windows);
+  for (std::size_t window = 12; window < whole.size(); ++window)
+    EXPECT_EQ(answers(focused, window, window + 1), answers(whole, window, window + 1)) << window;
 }
 
 }  // namespace

@@ -8,11 +8,11 @@ namespace {
 // One other slow machine is a second fault, and no crowd.
 constexpr std::size_t kNextInLine = 3;
 
-// Its host has taken at least half of the time that it lost.
+// Its host has taken at least half of the time that it lost, and enough to account for its longest run.
 bool is_robbed(const Case& now, const Witness& worker) {
   const WorkerFacts& facts = now.seen.workers[worker.id.first];
   const Nanos busy = facts.total(&WorkerSummary::busy), stolen = facts.vitals.steal_ns.value_or(0);
-  return worker.slowness > 0 && stolen > 0 &&
+  return worker.slowness > 0 && stolen > worker.pause &&
          (2 * stolen >= busy || log_of(ratio(busy, busy - 2 * stolen)) >= worker.slowness);
 }
 

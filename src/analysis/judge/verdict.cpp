@@ -33,8 +33,8 @@ namespace {
 
 constexpr std::size_t kMostListed = 8;
 
-// Those that the latest window bears out come first, and what is new before what stands. A mildly slow machine comes
-// after a confirmed one in any case.
+// Those that the latest window bears out come first, and what is new before what stands. A mildly slow machine, or one
+// of a crowd, comes after a confirmed one in any case.
 void take_accused(const Case& now, Verdict& verdict) {
   const Symptom& symptom = verdict.symptom;
   // An early answer tells of such a silence, and leaves the weighing of other leads to the report.
@@ -45,8 +45,9 @@ void take_accused(const Case& now, Verdict& verdict) {
     const bool was_named = now.before.incident.goes_on() && now.before.incident.finding.overlaps(track.finding());
     if (track.accused && (was_named || !is_usual_spell(track, symptom, verdict.next))) accused.push_back(&track);
   }
-  const auto is_mild = [](const Finding& finding) {
-    return finding.culprit.kind == Trouble::slow_worker && finding.slowness < log_of(kGross) && !finding.is_fitful();
+  const auto is_mild = [&](const Finding& finding) {
+    return finding.culprit.kind == Trouble::slow_worker &&
+           ((finding.slowness < log_of(kGross) && !finding.is_fitful()) || is_of_the_crowd(now, finding));
   };
   const bool has_confirmed = std::ranges::any_of(accused, [&](const Track* track) {
     return track->finding().culprit.is_accused() && was_confirmed(now, track->finding());
