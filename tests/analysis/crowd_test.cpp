@@ -86,11 +86,14 @@ TEST(Crowd, ItDoesNotMakeALargeStageRestless) {
   EXPECT_LT(past_after(robbed_ranks(800, theft)).stages.begin()->second.unrest, log_of(kNotable) / 2);
 }
 
-// In each window another scorer runs out of time, and then catches up.
+// In each window two other scorers run out of time. Scorer 45 does so for good.
 TEST(Crowd, AFocusTellsBurstsFromFaultsAsTheWholeJobDoes) {
-  const auto theft = [](WorkerId id, int window) { return id == 1 + window / 2 * 7U % 48 ? 520 : 100; };
+  const auto theft = [](WorkerId id, int window) {
+    return id == 1 + window * 7U % 40 || id == 1 + window * 11U % 40 || (id == 45 && window >= kCrowdOnset) ? 520 : 100;
+  };
   std::vector<SealedWindow> windows = robbed_scorers(theft);
   const std::vector<Json> whole = reports(windows);
+  EXPECT_THAT(answers(whole, kCrowdOnset + 3), testing::Each(HasSubstr("slow_worker 45")));
   for (SealedWindow& window : windows) window.spec.focus = 40;
   const std::vector<Json> focused = reports(windows);
   for (std::size_t window = 12; window < whole.size(); ++window)
