@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <regex>
 #include <thread>
 
 #include "accuracy/grammar/exam.hpp"
@@ -28,7 +29,8 @@ double in_parts(const Share& share, double whole) {
 
 Findings study_seed(std::uint64_t seed, const Options& options) {
   namespace grammar = accuracy::grammar;
-  const auto wanted = [&](const std::string& name) { return name.find(options.filter) != std::string::npos; };
+  const std::regex filter(options.filter);
+  const auto wanted = [&](const std::string& name) { return std::regex_search(name, filter); };
   std::optional<grammar::Exam> exam = grammar::set_exam(seed, grammar::Grammar::plain, wanted, kTelling);
   if (!exam) return {};
   exam->trial.elastic = options.elastic;
@@ -72,7 +74,7 @@ int run(int argc, char** argv) {
   CLI::App app("Holds back telemetry of simulated jobs, and sets their early answers beside their reports.");
   app.footer(
       "Exits with 0 if the bounds were kept, 1 if not or if partial input gave an all-clear, and 2 on an error.");
-  app.add_option("filter", options.filter, "Only the jobs with this in the name of their family or fault");
+  app.add_option("filter", options.filter, "A regular expression for the jobs' family/fault");
   app.add_option("--jobs", options.jobs, "Draw this many from the accuracy suite's grammar")->capture_default_str();
   app.add_option("--first-seed", options.first_seed, "The first job's seed");
   app.add_option("--threads", options.threads, "Jobs to study at once")->check(CLI::Range(1, 1024));

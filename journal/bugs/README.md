@@ -90,7 +90,6 @@ An expected failure passes while its bug shows, and fails once the bug is fixed.
 | 1882, 1332, 1562 | Jobs of 16,384 workers get late reports, shed on idle peers, and have partial reports when a peer dies. | none yet | [1847](1847-1880-1884-late-answers.md) |
 | 1883, 1623 | When thousands of jobs start together, over half lose their first seconds. Peers on a crowded machine can admit too many. | none yet | [1847](1847-1880-1884-late-answers.md) |
 | 1841 | When thousands of jobs arrive at peers that are short of CPU, admitted jobs' reports can be 18 s late, and later if the newcomers have the 0.6 library. | none yet | [1841](1841-refused-jobs-lock-admitted-jobs-out.md) |
-| 1884 | A job that is relaunched in new containers with the same `run` has no answer for 7 s. | none yet | [1847](1847-1880-1884-late-answers.md) |
 | 1330 | After an outage, the present waits behind a backlog that does not fit in `--segment-bytes` or that clears slowly. | `Backlog.AFaultThatBeginsAsAnOverloadEnds*` | [the present first](../the-present-first.md) |
 | 2098 | After two holders restart, the third's death holds reports up until it is given up. A job with the 0.6 library can still lose events after an outage, on a link that is over half full. | none yet | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
 | 319, 321, 624, 628, 943 | Load shedding can begin late, or without need. | `Overload.OfAJobThatGrowsInSteps*`, for 624 | [321](321-624-943-when-shedding-begins.md) |

@@ -14,6 +14,8 @@ class Hearing {
  public:
   // A source asks three peers in turn, and one of them may be deaf.
   static constexpr Nanos kQuietAfter = 1500 * kMillisecond;
+  // By then it has missed a request.
+  static constexpr Nanos kOverdueAfter = 750 * kMillisecond;
 
   void note(std::span<const wire::SourceId> sources, Nanos now) {
     for (const wire::SourceId source : sources) {
@@ -29,9 +31,9 @@ class Hearing {
     std::erase_if(heard_at_, [now](const auto& entry) { return now - entry.second >= kQuietAfter; });
   }
 
-  bool has_heard(wire::SourceId source, Nanos now) const {
+  bool has_heard(wire::SourceId source, Nanos now, Nanos within = kQuietAfter) const {
     const auto found = heard_at_.find(source);
-    return found != heard_at_.end() && now - found->second < kQuietAfter;
+    return found != heard_at_.end() && now - found->second < within;
   }
   // Whether it would have heard any source that had asked.
   bool has_listened(Nanos now) const { return now - ticked_at_ <= kPause && now - listening_since_ >= kQuietAfter; }

@@ -45,6 +45,12 @@ bool has_queue(const cluster::Job& job) {
   return std::distance(job.manifests.upper_bound(job.head), job.manifests.end()) >= kQueueOfReports;
 }
 
+// A job that is launched again under the same `run` stays in its generation, but none of its workers' lives go on.
+bool share_a_launch(const cluster::Manifest& earlier, const cluster::Manifest& later) {
+  const auto goes_on = [&](const cluster::SegmentKey& key) { return std::ranges::binary_search(later.keys, key); };
+  return earlier.spec.generation == later.spec.generation && std::ranges::any_of(earlier.keys, goes_on);
+}
+
 // Up to that one, each with its span.
 using Undecided = std::vector<std::pair<WindowId, cluster::Ref<wire::Span>>>;
 Undecided undecided_through(const cluster::LedgerState& ledger, const cluster::JobRecord& job, WindowId window) {
@@ -77,9 +83,11 @@ Nanos Chain::since_close(WindowId window) const {
   return time ? time->now - window_start(window + 1) : 0;
 }
 
+bool Chain::has_quiet() const { return !drafts_.empty() && !drafts_.rbegin()->second->spec.quiet.empty(); }
+
 WindowId Chain::newest(const cluster::Job& job) const {
   const auto time = context_.roll.time();
-  return time ? window_at(time->now - (waits_in_any_case(job) ? kSoonest : usual_seal_of(job))) - 1 : 0;
+  return time ? window_at(time->now - (waits_in_any_case(job) || has_quiet() ? kSoonest : usual_seal_of(job))) - 1 : 0;
 }
 
 void Chain::note_reports() {
@@ -187,12 +195,17 @@ wire::Task<std::optional<Draft>> Chain::look_at(WindowId window) {
   Draft draft = co_await wire::offload(context_.loop, wire::Lane::analysis, std::move(make), stream_);
   analysis::WindowSpec& spec = draft.manifest.spec;
   draft.may_lack_members = draft.has_vacancies && !has_every_hello;
-  const bool may_lack_any = !spec.late.empty() || draft.may_lack_members || !draft.reported;
-  if (since_close(window) < usual_seal_of(known) && may_lack_any) co_return std::nullopt;
+  const bool is_soon = since_close(window) < usual_seal_of(known);
+  if (is_soon && (draft.may_lack_members || !draft.reported || (!spec.late.empty() && !has_quiet())))
+    co_return std::nullopt;
   if (!draft.reported) co_return draft;
   if (draft.manifest.keys.empty()) co_return std::nullopt;
 
-  spec.quiet = co_await find_quiet(context_, draft);
+  Quiet quiet = co_await find_quiet(context_, draft);
+  spec.quiet = std::move(quiet.workers);
+  if (is_soon && spec.quiet != spec.late) co_return std::nullopt;
+  // A window is analysed once, and says most once it is known who has stopped.
+  if (quiet.is_pending && since_close(window) < kWindowLength) co_return std::nullopt;
   // Nothing could be shown yet, and more is sure to come. So it is when the whole cluster is slow to take segments.
   if (analysis::are_too_many_absent(spec.late.size() - spec.quiet.size(), draft.manifest.workers()))
     co_return std::nullopt;
@@ -214,8 +227,7 @@ wire::Task<bool> Chain::extend(cluster::Ref<cluster::Manifest> manifest, bool ma
   Manifests manifests = manifests_before(window);
   manifests[window] = manifest;
   const auto reported = job()->manifests.find(job()->head);
-  const bool is_relaunched =
-      reported != job()->manifests.end() && reported->second->spec.generation != manifest->spec.generation;
+  const bool is_relaunched = reported != job()->manifests.end() && !share_a_launch(*reported->second, *manifest);
   Setting setting{[own = report_] { return own; }, leads_ || is_relaunched, may_lack_members};
   if (leads_ && on_present_) setting.on_answer = std::bind_front(on_present_, name_);
   if (report_.empty() && job()->head != 0) {

@@ -60,6 +60,8 @@ class Chain {
   void start_from_report();
   void follow_ledger(const cluster::Job& job);
   bool is_pressed(const cluster::Job& job);
+  // Whether its last draft lacked a process that is quiet. The next window will wait for that one too.
+  bool has_quiet() const;
   // The last that is due for a look.
   WindowId newest(const cluster::Job& job) const;
   void keep_up(const cluster::Job& job);

@@ -21,10 +21,13 @@ std::map<wire::SourceId, std::vector<WorkerId>> sources_of(const cluster::Run& r
 }
 
 // A silent process leaves the roster by an operator's order, or if its coordinator has let it go and a new one begins.
-// If it delivered the last sealed window, a draft may take for silence what is only lateness.
-void list_left_unheard(const cluster::SourceTable& sealed, assembler::Attendance& drafted) {
+// If it delivered the last sealed window, a draft may take for silence what is only lateness. The coordinator may have
+// said so since that window, in one of the `vouches`.
+void list_left_unheard(const cluster::SourceTable& sealed, std::vector<wire::Vouch> vouches,
+                       assembler::Attendance& drafted) {
   const cluster::Run& run = sealed.current();
   if (run.launch != drafted.table.current().launch) return;
+  for (const auto& [first, vouched] : run.vouches) vouches.push_back(vouched.vouch);
   std::vector<WorkerId>& silent = drafted.spec.silent;
   std::set<WorkerId> ordered_out = sealed.ordered_out;
   for (const auto& [window, workers] : sealed.orders) ordered_out.insert(workers.begin(), workers.end());
@@ -32,11 +35,11 @@ void list_left_unheard(const cluster::SourceTable& sealed, assembler::Attendance
   for (const auto& [id, source] : run.sources) {
     if (source.heard_until != 0 || drafted.table.current().sources.contains(id) || drafted.table.departed.contains(id))
       continue;
-    const auto releases_it = [&workers = source.workers](const auto& each) {
-      return each.second.vouch.released && each.second.vouch.covers(workers.front());
+    const auto releases_it = [&workers = source.workers](const wire::Vouch& vouch) {
+      return vouch.released && vouch.covers(workers.front());
     };
     if (source.workers.empty() ||
-        (std::ranges::none_of(run.vouches, releases_it) && std::ranges::none_of(source.workers, is_ordered_out)))
+        (std::ranges::none_of(vouches, releases_it) && std::ranges::none_of(source.workers, is_ordered_out)))
       continue;
     for (const WorkerId worker : source.workers) {
       if (const auto place = std::ranges::lower_bound(silent, worker); place == silent.end() || *place != worker)
@@ -83,6 +86,7 @@ Draft Drafter::draft(const std::string& name, const cluster::Job& job, WindowId 
   assembler::Attendance attendance{.table = *job.table};
   std::vector<WorkerId> listed;  // by the last manifest, and absent ever since
   if (!job.manifests.empty()) listed = job.manifests.rbegin()->second->spec.silent;
+  std::vector<wire::Vouch> releases;
   for (WindowId each = first; each <= window; ++each) {
     assembler::FencedWindow& seen = sightings_[each].window;
     seen.window = each;
@@ -90,13 +94,16 @@ Draft Drafter::draft(const std::string& name, const cluster::Job& job, WindowId 
     std::optional<assembler::FencedWindow> with_notices;
     if (each == first && !notices.empty())
       std::ranges::copy(notices, std::back_inserter(with_notices.emplace(seen).statements));
-    attendance = assembler::take_attendance(attendance.table, with_notices ? *with_notices : seen);
+    const assembler::FencedWindow& taken = with_notices ? *with_notices : seen;
+    for (const wire::Statement& statement : taken.statements)
+      std::ranges::copy_if(statement.vouches, std::back_inserter(releases), &wire::Vouch::released);
+    attendance = assembler::take_attendance(attendance.table, taken);
     std::erase_if(listed, [&](WorkerId worker) {
       return attendance.begins_generation || !std::ranges::binary_search(attendance.spec.silent, worker);
     });
   }
 
-  list_left_unheard(*job.table, attendance);
+  list_left_unheard(*job.table, std::move(releases), attendance);
 
   Draft result{assembler::make_manifest(name, record.stream, slices, attendance, before), attendance.reported};
   analysis::WindowSpec& spec = result.manifest.spec;

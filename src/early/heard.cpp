@@ -19,6 +19,9 @@ wire::Task<Heard> ask_who_is_heard(cluster::Context& context, std::vector<wire::
   for (const auto& [peer, reply] : replies) {
     listeners += reply.listened ? 1 : 0;
     heard.sources.insert(reply.heard.begin(), reply.heard.end());
+    const std::set overdue(reply.overdue.begin(), reply.overdue.end());
+    std::ranges::copy_if(reply.heard, std::inserter(heard.punctual, heard.punctual.end()),
+                         [&](wire::SourceId source) { return !overdue.contains(source); });
   }
   heard.is_sure = 2 * listeners > peers.size();
   co_return heard;

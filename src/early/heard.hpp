@@ -9,7 +9,8 @@ namespace holdup::early {
 
 struct Heard {
   std::set<wire::SourceId> sources;
-  bool is_sure = true;  // most peers would have heard the others too
+  std::set<wire::SourceId> punctual;  // those of them that have missed no request
+  bool is_sure = true;                // most peers would have heard the others too
 };
 
 // Those of the sources that have lately asked any peer for the time.

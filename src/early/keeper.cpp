@@ -191,6 +191,9 @@ wire::Task<ListHeard::Reply> Keeper::list_heard(ListHeard request) {
   const Nanos now = context_.loop.now();
   ListHeard::Reply reply{context_.hearing.has_listened(now), std::move(request.sources)};
   std::erase_if(reply.heard, [&](wire::SourceId source) { return !context_.hearing.has_heard(source, now); });
+  std::ranges::copy_if(reply.heard, std::back_inserter(reply.overdue), [&](wire::SourceId source) {
+    return !context_.hearing.has_heard(source, now, cluster::Hearing::kOverdueAfter);
+  });
   co_return reply;
 }
 

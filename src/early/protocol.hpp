@@ -13,7 +13,8 @@ struct ListHeard : wire::PeerRequest<100> {
   struct Reply {
     bool listened = false;  // it would have heard the others too, if they had asked it
     std::vector<wire::SourceId> heard;
-    MSGPACK_DEFINE(listened, heard)
+    std::vector<wire::SourceId> overdue;  // those of them that have since missed a request, as far as this peer knows
+    MSGPACK_DEFINE(listened, heard, overdue)
   };
 };
 

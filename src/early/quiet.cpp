@@ -4,18 +4,19 @@
 
 namespace holdup::early {
 
-wire::Task<std::vector<WorkerId>> find_quiet(cluster::Context& context, const Draft& draft) {
+wire::Task<Quiet> find_quiet(cluster::Context& context, const Draft& draft) {
   std::vector<wire::SourceId> late;
   late.reserve(draft.late_sources.size());
   for (const auto& [source, workers] : draft.late_sources) late.push_back(source);
   const Heard heard = co_await ask_who_is_heard(context, std::move(late));
+  if (!heard.is_sure) co_return Quiet();
 
   std::set<WorkerId> alive;
   for (const auto& [source, workers] : draft.late_sources) {
     if (heard.sources.contains(source)) alive.insert(workers.begin(), workers.end());
   }
-  std::vector<WorkerId> quiet = draft.manifest.spec.late;
-  std::erase_if(quiet, [&](WorkerId worker) { return !heard.is_sure || alive.contains(worker); });
+  Quiet quiet{draft.manifest.spec.late, heard.punctual.size() < heard.sources.size()};
+  std::erase_if(quiet.workers, [&](WorkerId worker) { return alive.contains(worker); });
   co_return quiet;
 }
 

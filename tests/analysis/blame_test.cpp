@@ -1,34 +1,15 @@
 // Who may be blamed beside a worker whose events are missing, or beside another that has the critical path.
+#include "analysis/early_answers.hpp"
 #include "analysis/job_matchers.hpp"
-#include "analysis/report/early_answer.hpp"
 
 namespace holdup::analysis {
 namespace {
 
+using early::early_answers;
+using early::name_hosts;
 using testing::Each;
 
 constexpr Nanos kCutOffAt = ms(8000), kHaltAt = ms(20'000);
-
-void name_hosts(Script& script) {
-  for (WorkerId id = 0; id < script.actors().size(); ++id)
-    script[id].names = {.process = "p" + std::to_string(id), .host = "h" + std::to_string(id)};
-}
-
-// What readers are shown from the window `first` on, while no report lists the `quiet` worker yet.
-std::vector<Json> early_answers(const Script& script, int first, int windows, WorkerId quiet) {
-  std::vector<SealedWindow> drafts = script.cut(windows);
-  for (SealedWindow& draft : std::span(drafts).subspan(first)) {
-    draft.spec.stated = true;
-    draft.spec.silent = draft.spec.late = draft.spec.quiet = {quiet};
-  }
-  const std::vector<std::string> all = report_bytes(drafts);
-  std::vector<Json> shown;
-  for (int i = first; i < windows; ++i) {
-    if (const std::string answer = early_answer(all[i], drafts[i].spec); !answer.empty())
-      shown.push_back(Json::parse(answer));
-  }
-  return shown;
-}
 
 // Scorer 2 is slow from `slow_from`. Scorer 3 freezes, and the results wait for it, as they would for its watermark.
 // What it had sent is still read for four seconds.
@@ -39,6 +20,7 @@ std::vector<Json> beside_a_frozen_scorer(Nanos slow_from) {
   Script script = stream.write(26);
   name_hosts(script);
   script[3].silent_from = kHaltAt;
+  for (Line& line : script[3].lines) line.time = line.kind == Kind::send ? std::min(line.time, kHaltAt - 1) : line.time;
   std::erase_if(script[stream.sink()].lines,
                 [](const Line& line) { return line.kind == Kind::output && line.time >= kHaltAt; });
   return early_answers(script, 20, 26, 3);
@@ -89,6 +71,30 @@ TEST(Blame, OfTwoSilencesItIsTheOneThatBeganWithTheHalt) {
   const std::vector<Json> all = reports(script, 30);
   EXPECT_THAT(answers(all, 21), ElementsAre("stopped silent_worker 5"));
   EXPECT_FALSE(all.back()["verdict"].contains("others"));
+}
+
+// In a stall's first window the job has halted for long enough, but the true root may not have lasted so long yet.
+TEST(Blame, AnOldSilenceDoesNotKeepAStallThatItWasTheFirstToExplain) {
+  enum Fault { freezes, hangs, waits_for_a_store };
+  for (const Fault fault : {freezes, hangs, waits_for_a_store}) {
+    for (Nanos onset = kHaltAt; onset < kHaltAt + kSecond; onset += ms(100)) {
+      // The steps before the last are stretched, so that it ends at the onset.
+      const Nanos step = (onset - ms(10)) / 80 - kHop;
+      const auto work = [=](WorkerId id, Nanos now) {
+        std::vector<Piece> pieces{{"forward", step, 8}};
+        if (id == 3 && now + step > onset - ms(100))
+          pieces.push_back({"forward", kForGood, 8, fault == waits_for_a_store ? "store" : ""});
+        return pieces;
+      };
+      Script script = Ranks{work, 4}.write(28);
+      name_hosts(script);
+      script[1].silent_from = kCutOffAt;
+      if (fault == freezes) script[3].silent_from = onset;
+      const std::vector<Json> all = reports(script, 28);
+      for (const Json& report : std::span(all).subspan(23))
+        EXPECT_EQ(report["verdict"].value("host", ""), "h3") << fault << " at " << onset;
+    }
+  }
 }
 
 TEST(Blame, AnOldSilenceIsNamedIfEveryOtherRankHasEnteredTheCollective) {

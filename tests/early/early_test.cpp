@@ -348,21 +348,47 @@ TEST_P(EarlyRelaunch, IsToldWhileTheWindowsOfTheCrashStillWait) {
   EXPECT_LT(published("a"), first_window() + back);
 }
 
+// In new containers, so nothing shows that the old processes have gone.
+TEST_P(EarlyRelaunch, UnderTheSameRunIsToldAsSoon) {
+  launch();
+  at(4.5);
+  kill_job();
+  const double back = 4.5 + GetParam();
+  at(back);
+  relaunch(RunName::same);
+  for (at(back + 2); now() < back + 5; world.run_for(300 * kMillisecond)) {
+    const Json early = answer("a");
+    ASSERT_FALSE(early.is_null()) << now();
+    EXPECT_GT(early["window"], first_window() + back - 1);
+    EXPECT_EQ(early["verdict"]["kind"], "unknown");
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(, EarlyRelaunch, testing::Values(2, 5.3, 20));
+
+TEST_F(Early, AFaultIsNamedThoughTheProcessesOfTheLastLaunchAreStillListed) {
+  fates[2].slow_from = 19;
+  launch();
+  at(4.5);
+  kill_job();
+  at(17);
+  relaunch(RunName::same);
+  at(21.8);
+  EXPECT_THAT(said_until(23), ElementsAre("slow_worker 2"));
+}
 
 // The parameters are the tenth of a second in which it freezes, and the workers that the job declares.
 class EarlyFreeze : public Early, public testing::WithParamInterface<std::tuple<int, std::uint32_t>> {};
 
-TEST_P(EarlyFreeze, IsNamedWithinThreeSecondsAndUntilItsReportsTakeOver) {
+TEST_P(EarlyFreeze, IsNamedWithinTwoSecondsAndUntilItsReportsTakeOver) {
   const double onset = fates[5].freezes = 4 + std::get<0>(GetParam()) * 0.1;
   declared = std::get<1>(GetParam());
   launch();
-  at(onset + 3);
+  at(onset + 2);
   EXPECT_THAT(said_until(14), ElementsAre("silent_worker 5"));
 }
 
-INSTANTIATE_TEST_SUITE_P(, EarlyFreeze,
-                         testing::Values(std::tuple(0, 6), std::tuple(3, 6), std::tuple(9, 6), std::tuple(2, 0)));
+INSTANTIATE_TEST_SUITE_P(, EarlyFreeze, testing::Combine(testing::Range(0, 10), testing::Values(6, 0)));
 
 // One story, told twice.
 class Story : Early {

@@ -27,9 +27,11 @@ class LockStepFixture : public NodeFixture {
     at(0);
     for (WorkerId worker = 0; worker < kWorkers; ++worker) members_.emplace_back(*this, worker).tick();
   }
-  // Another run of the job begins now, in new processes. Of the fates, only slowness applies to it.
-  void relaunch() {
-    ++run_;
+  enum class RunName : std::uint8_t { another, same };
+  // The job begins again now, in new processes. Of the fates, only slowness applies to it.
+  void relaunch(RunName run = RunName::another) {
+    ++launches_;
+    run_ += run == RunName::another ? 1 : 0;
     for (Fate& fate : fates) fate = {fate.slow_from, fate.slow_until};
     for (WorkerId worker = 0; worker < kWorkers; ++worker) members_.emplace_back(*this, worker).tick();
   }
@@ -53,7 +55,7 @@ class LockStepFixture : public NodeFixture {
         : Process(job, job.address_of(id)),
           job_(job),
           id_(id),
-          key_{id, id + 1 + (job.run_ - 1) * kWorkers},
+          key_{id, id + 1 + (job.launches_ - 1) * kWorkers},
           slice_(slice_at(job.world.now())),
           courier_(loop, network, {"job", std::to_string(job.run_), job.declared, {"a", "b", "c"}}),
           cutter_(
@@ -121,11 +123,13 @@ class LockStepFixture : public NodeFixture {
     bool is_stuck_ = false;
   };
 
-  wire::Address address_of(WorkerId worker) const { return "process" + std::to_string(worker + (run_ - 1) * kWorkers); }
+  wire::Address address_of(WorkerId worker) const {
+    return "process" + std::to_string(worker + (launches_ - 1) * kWorkers);
+  }
   Nanos time_of(double time) const { return start_ + std::llround(time * 1000) * kMillisecond; }
 
   Nanos start_ = 0;
-  std::uint32_t run_ = 1;
+  std::uint32_t launches_ = 1, run_ = 1;
   std::deque<Member> members_;
 };
 

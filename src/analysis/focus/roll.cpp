@@ -11,10 +11,11 @@ constexpr std::size_t kNumberColumn = 0, kAgeColumn = 1, kFirstMemberColumn = 2;
 // Stored reports hold these by position, so a new one goes at the end.
 void for_each_roll_field(auto visit) {
   std::size_t column = kFirstMemberColumn;
-  std::apply([&](auto... fields) { (visit(column++, fields), ...); },
-             std::tuple(&Member::life, &Member::incarnations, &Member::silent_slices, &Member::heard_in_silence,
-                        &Member::crew, &Member::left_over, &Member::in_flight, &Member::unseen_for,
-                        &Member::ran_unrecorded, &Member::written_off, &Member::unclaimed, &Member::unclaimed_for));
+  std::apply(
+      [&](auto... fields) { (visit(column++, fields), ...); },
+      std::tuple(&Member::life, &Member::incarnations, &Member::silent_slices, &Member::heard_in_silence, &Member::crew,
+                 &Member::left_over, &Member::in_flight, &Member::unseen_for, &Member::ran_unrecorded,
+                 &Member::written_off, &Member::unclaimed, &Member::unclaimed_for, &Member::surplus));
 }
 
 // Each value, and then how often it repeats.

@@ -1,6 +1,7 @@
 #include "analysis/judge/silences.hpp"
 
 #include "analysis/judge/lateness.hpp"
+#include "analysis/judge/quiet_sources.hpp"
 
 namespace holdup::analysis {
 namespace {
@@ -8,8 +9,8 @@ namespace {
 // What a frozen worker had sent may wait in its receivers' queues for about this long.
 constexpr Nanos kLongestDrain = 2 * kWindowLength;
 
-Nanos silence_of(const Member& member) { return member.silent_slices * kSliceLength; }
 bool is_heard(const Member& member) { return member.heard.known && member.heard.since() < kPatience; }
+bool ran_in_silence(const Member& member) { return member.heard_in_silence && has_sent_in_silence(member); }
 
 bool halted_with(const Member& member, const Symptom& symptom) {
   return symptom.halted.contains(member.crew) && std::abs(silence_of(member) - symptom.halted_for) < kPatience;
@@ -19,7 +20,7 @@ bool halted_with(const Member& member, const Symptom& symptom) {
 std::set<int> processes_heard_in_silence(const Case& now) {
   std::set<int> running;
   for (const Member& member : now.members) {
-    if (member.heard_in_silence && is_heard(member) && member.process != kNobody) running.insert(member.process);
+    if (ran_in_silence(member) && is_heard(member) && member.process != kNobody) running.insert(member.process);
   }
   return running;
 }
@@ -42,8 +43,7 @@ class SilentRoots : WaitGraph {
     for (const WorkerId id : workers_) {
       const Member& member = now_.members[id];
       const Nanos silence = silence_of(member);
-      if (silence < kPatience || late.contains(id) || (root_in_sight_ && seen_.is_among(seen_.spec.quiet, id)))
-        continue;
+      if (silence < kPatience || late.contains(id) || yields_to_root_in_sight(id)) continue;
       // When a process dies, its engine may end the others. One that had finished before says nothing.
       const bool ended_the_rest = !has_working && now_.since_end <= member.silent_slices && !member.heard_in_silence &&
                                   (now_.before.stopped || silence < kRateSteps * kWindowLength);
@@ -53,10 +53,11 @@ class SilentRoots : WaitGraph {
       const auto waited = awaited_.find(id);
       const bool awaited =
           (waited != awaited_.end() && 2 * waited->second >= now_.step) || asked.contains(member.names.process);
-      // What it sent before may still be read for a while.
-      const bool heard = is_heard(member) || running.contains(member.process);
+      // What it sent before may still be read for a while, and is no sign of life if the job misses it.
+      const bool drains = !has_sent_in_silence(member) && is_missed_in_silence(id);
+      const bool heard = (is_heard(member) && !drains) || running.contains(member.process);
       if (heard ? !(awaited && halted(id)) && !halted_with(member, symptom_) : !awaited && !missed) continue;
-      const Nanos lacked = member.heard.known && !heard ? std::min(silence, member.heard.since()) : silence;
+      const Nanos lacked = heard ? silence : std::min(silence, since_last_send(member));
       std::vector<Finding>& list =
           is_old(id, awaited) ? (awaited ? found.old_and_awaited : found.old) : (awaited ? found.recent : unawaited);
       list.push_back(root_of_waits(Trouble::silent_worker, static_cast<int>(id), kNobody, lacked));
@@ -69,6 +70,34 @@ class SilentRoots : WaitGraph {
   }
 
  private:
+  // One that no report lists yet may be held up by that root, unless it was named well before that began. It may
+  // also have nothing to send, if sources in sight have gone without input for as long.
+  bool yields_to_root_in_sight(WorkerId id) const {
+    if (!seen_.is_among(seen_.spec.quiet, id)) return false;
+    const Nanos silence = silence_of(now_.members[id]);
+    if (starved_for_ > silence - kSameMoment) return true;
+    return root_in_sight_ && (!was_the_root(id) || silence <= *root_in_sight_ + now_.overdue() + kWindowLength);
+  }
+
+  // A source that also receives may be waiting for the silent worker's answer.
+  Nanos age_of_quiet_sources() const {
+    const auto is_pure_source = [](const Member& member) { return member.source && !member.receives; };
+    if (seen_.spec.quiet.empty() || std::ranges::none_of(now_.members, is_pure_source)) return 0;
+    const std::vector<Finding> found = find_quiet_sources(*this);
+    return found.empty() ? 0 : found.front().evidence.value * kMillisecond;
+  }
+
+  Nanos since_incident() const { return seen_.end() - window_start(now_.before.incident.began); }
+  Nanos long_after() const { return now_.overdue() + kLongestDrain; }
+
+  // An old silence may be named in a stall's first window, only because the true root has not shown yet.
+  bool was_the_root(WorkerId id) const {
+    const Finding& named = now_.before.incident.finding;
+    return now_.before.incident.goes_on() && named.culprit.kind == Trouble::silent_worker && !named.guessed &&
+           now_.share_a_machine(named.witness, {id, kNobody}) &&
+           (named.confirmed || silence_of(now_.members[id]) <= since_incident() + long_after());
+  }
+
   // A long wait for an outside system may end in the name of one of the job's processes, as a shuffle's fetch does.
   std::set<std::string_view> asked_processes() const {
     std::set<std::string_view> names;
@@ -84,16 +113,11 @@ class SilentRoots : WaitGraph {
   // A dead worker's senders go on until their buffers are full, so one that is waited for must also have been heard.
   bool is_old(WorkerId id, bool awaited) const {
     const Member& member = now_.members[id];
-    const Finding& named = now_.before.incident.finding;
-    // In a stall's first window, the true root may not have shown yet.
-    const bool was_the_root = now_.before.incident.goes_on() && now_.before.incident.windows > 1 &&
-                              named.culprit.kind == Trouble::silent_worker && !named.guessed &&
-                              now_.share_a_machine(named.witness, {id, kNobody});
-    const Nanos silence = silence_of(member), long_after = now_.overdue() + kLongestDrain;
+    const Nanos silence = silence_of(member);
     const bool went_on =
-        !was_the_root && silence > std::max(symptom_.halted_for, root_in_sight_.value_or(0)) + long_after;
-    if (awaited) return went_on && member.heard.known && silence > member.heard.since() + long_after;
-    return went_on || (member.heard_in_silence && !halted_with(member, symptom_));
+        !was_the_root(id) && silence > std::max(symptom_.halted_for, root_in_sight_.value_or(0)) + long_after();
+    if (awaited) return went_on && member.heard.known && silence > member.heard.since() + long_after();
+    return went_on || (ran_in_silence(member) && !halted_with(member, symptom_));
   }
 
   // All that points to these is that nothing in sight explains the trouble, which does not tell one from another.
@@ -104,6 +128,7 @@ class SilentRoots : WaitGraph {
   }
 
   const std::optional<Nanos> root_in_sight_;
+  const Nanos starved_for_ = age_of_quiet_sources();  // only in a window that is not sealed
 };
 
 }  // namespace
@@ -124,7 +149,7 @@ OpenSilence find_open_silence(const Case& now, const Symptom& symptom) {
     if (silence == 0 || !member.is_live() || is_only_late || now.seen.is_among(spec.terminated, id)) continue;
     open.halts |= halted_with(member, symptom);
     // A job in lock step would have halted by now.
-    const bool has_run = (is_heard(member) && member.heard_in_silence) || running.contains(member.process) ||
+    const bool has_run = (is_heard(member) && has_sent_in_silence(member)) || running.contains(member.process) ||
                          (member.entries.known && silence > now.overdue() + kPatience);
     open.may_explain |= !has_run && silence <= kHorizonWindows * kWindowLength;
   }

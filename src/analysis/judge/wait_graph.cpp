@@ -44,6 +44,17 @@ Ratio WaitGraph::occupied(WorkerId id) const {
   return now_.members[id].busy + of_window(seen_.workers[id].total(&WorkerSummary::blocked));
 }
 
+// A halt counts from the end of the job's last step, which may be a whole step before the worker stopped.
+Nanos WaitGraph::halt_in_silence(WorkerId id) const {
+  const Nanos lead = std::max(now_.before.usual_step + kSliceLength, kSameMoment);
+  return halted(id) && symptom_.halted_for < silence_of(now_.members[id]) + lead ? symptom_.halted_for : 0;
+}
+
+Nanos WaitGraph::wait_in_silence(WorkerId id) const {
+  const auto waited = awaited_.find(id);
+  return waited != awaited_.end() && waited->second < silence_of(now_.members[id]) + kSameMoment ? waited->second : 0;
+}
+
 bool WaitGraph::is_overdue(const Rhythm& rhythm) const {
   return rhythm.is_regular() && rhythm.since() >= now_.overdue(rhythm.usual());
 }

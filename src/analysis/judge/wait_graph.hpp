@@ -10,6 +10,12 @@
 
 namespace holdup::analysis {
 
+// A process that stops takes up to two slices with it. Whatever begins further than this from the start of a silence is
+// of another moment.
+inline constexpr Nanos kSameMoment = 3 * kSliceLength;
+
+inline Nanos silence_of(const Member& member) { return member.silent_slices * kSliceLength; }
+
 class WaitGraph {
  public:
   WaitGraph(const Case& now, const Symptom& symptom);
@@ -25,6 +31,10 @@ class WaitGraph {
   // The part of the window in which it was busy, or waited on a worker or a group.
   Ratio occupied(WorkerId id) const;
   bool halted(WorkerId id) const { return symptom_.halted.contains(now_.members.at(id).crew); }
+  // For how long a silent worker's crew has halted, or another worker has waited for it; or 0 if that began earlier.
+  Nanos halt_in_silence(WorkerId id) const;
+  Nanos wait_in_silence(WorkerId id) const;
+  bool is_missed_in_silence(WorkerId id) const { return halt_in_silence(id) + wait_in_silence(id) > 0; }
   bool is_overdue(const Rhythm& rhythm) const;
   // Whether some worker of its crew has stopped marking outputs.
   bool misses_outputs(WorkerId id) const { return short_of_outputs_.contains(now_.members[id].crew); }

@@ -13,7 +13,10 @@ class Absences {
  public:
   // In an elastic job, the others' events may name a worker whose process has not registered.
   Absences(const Tree& report, const WindowSpec& spec) : any_quiet_(!spec.quiet.empty()) {
-    for (const Tree& entry : report.at("missing")) absent_.insert(entry.at("worker").get<WorkerId>());
+    for (const Tree& entry : report.at("missing")) {
+      const WorkerId worker = entry.at("worker");
+      (entry.value("replaced", false) ? replaced_ : absent_).insert(worker);
+    }
     for (const Tree& row : report.at("workers")) {
       if (row.value("absent", false)) absent_.insert(row.at("worker").get<WorkerId>());
       expected_ += absent_.contains(row.at("worker")) || !row.value("ended", false) ? 1 : 0;
@@ -22,11 +25,11 @@ class Absences {
       expected_ = std::max(absent_.size(), focus->at("of").get<std::size_t>() - focus->value("ended", std::size_t{0}));
   }
 
-  bool any() const { return !absent_.empty(); }
+  bool any() const { return !absent_.empty() || !replaced_.empty(); }
 
   bool leave_standing(const Tree& finding) const {
     const Tree& kind = finding.at("kind");
-    if (kind == "silent_worker") return true;
+    if (kind == "silent_worker" || (absent_.empty() && kind != "none" && kind != "unknown")) return true;
     if (kind == "skew" && any_quiet_) return false;  // a worker that has stopped leaves its part to the others
     const auto is_absent = [&](const char* field) {
       return finding.contains(field) && absent_.contains(finding[field]);
@@ -51,6 +54,7 @@ class Absences {
 
  private:
   std::set<WorkerId> absent_;
+  std::set<WorkerId> replaced_;  // their events are here, and they are listed for a process that may run on beside them
   std::size_t expected_ = 0;
   bool any_quiet_;
 };

@@ -3,7 +3,8 @@
 // A result that lacks nobody is shown as it is. One that lacks somebody could be wrong about anything that rests on
 // what did not happen. So it is shown only if it names a silent worker (judge/lateness.hpp), or skew or a slow
 // worker, link or network among those that are present, and then at most half may be absent. It is never an all-clear.
-// Any other is shown only for a suspect that has fallen silent, and then without its verdict.
+// Any other is shown only for a suspect that has fallen silent, and then without its verdict. A process that others
+// have replaced rules out only an all-clear.
 #pragma once
 
 #include "analysis/engine.hpp"

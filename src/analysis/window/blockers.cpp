@@ -1,14 +1,11 @@
 #include "analysis/window/blockers.hpp"
 
 namespace holdup::analysis {
-namespace {
 
 WorkerId waited_for(const WorkerSummary& slice) {
   if (slice.expected.is_told()) return slice.expected.from;
   return slice.activity == segment::Activity::wait_on ? slice.peer : kNoPeer;
 }
-
-}  // namespace
 
 bool only_waits(const WorkerSummary& slice) {
   return slice.sent + slice.received + slice.outputs + slice.entries == 0 && slice.busy < kSliceLength / 10;

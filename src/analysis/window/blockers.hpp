@@ -10,6 +10,9 @@ namespace holdup::analysis {
 // By worker: the worker that it waits on, or whose message its wait names.
 using Blockers = std::vector<std::optional<WorkerId>>;
 
+// The worker that the slice's last wait is on, or whose message it names; or kNoPeer.
+WorkerId waited_for(const WorkerSummary& slice);
+
 // Timers may cut a wait into short ones. So a worker still counts as waiting if it does next to nothing between them.
 bool only_waits(const WorkerSummary& slice);
 

@@ -25,8 +25,9 @@ struct Member : Habits {
   Ratio overtime = 0;          // in windows, as judge/measures/overtime.hpp explains
   std::int64_t unclaimed = 0;  // so many of `in_flight` have shown no sign of being on their way
   int unclaimed_for = 0;       // in so many windows
+  std::int64_t surplus = 0;    // how many more of its messages have come in its silence than were on their way
   MSGPACK_DEFINE(MSGPACK_BASE(Habits), incarnations, silent_slices, heard_in_silence, crew, left_over, earlier_cost,
-                 in_flight, unseen_for, ran_unrecorded, overtime, unclaimed, unclaimed_for)
+                 in_flight, unseen_for, ran_unrecorded, overtime, unclaimed, unclaimed_for, surplus)
 
   Life life = Life::unborn;  // at the window's end
   int written_off = 0;       // windows for which reports have listed it as silent, if the judge takes it to have left

@@ -69,6 +69,8 @@ void count_messages(const Observation& seen, WorkerId id, Receivers receivers, b
     member.ran_unrecorded = 0;
   const std::int64_t opening = std::max(member.in_flight, worker.transit.carried), left = opening + sent - heard;
   member.in_flight = std::clamp<std::int64_t>(left, 0, kMaxAmount);
+  const std::int64_t surplus = member.silent_slices > kSlicesPerWindow ? member.surplus + heard : -left;
+  member.surplus = member.silent_slices == 0 ? 0 : std::clamp(surplus, -kMaxAmount, kMaxAmount);
   // A life that is heard more than it has sent was sending before it was recorded.
   const bool began_unseen = !was_alive && ((worker.slices.front().born && !worker.slices.front().opened_unborn) ||
                                            (left < 0 && member.is_alive()));
