@@ -103,3 +103,7 @@ The judge's rules for crowds begin at 32 workers, so 48 machines are enough. Fou
 **At c96dcd88,** with `--rate 2000 --healthy 36 --faults 4 --fault-seconds 8` and seeds 101 to 104, which cost 10 core-hours. The hosts were calm: the mean worker lost under 1%, and only two were ever ill.
 All 16 faults were named for good, in 1.5 to 2.6 s. In 12 of the 14 that were not frozen, the culprit was the first suspect one window before it was the verdict, and it was confirmed one window after. So on calm hosts the judge waits for one window. The rest of the 2.7 s at full size presumably comes from noise.
 Rests of 8 s were too short for the grader, which took the last fault's backlog for the usual latency, and so called three faults harmless.
+
+## 5. Do the changes hold together on separate machines, at the full rate of events?
+
+The changes to the judge, to early answers and to the passing over of starved peers were each tried alone, in virtual time or on one machine. Only separate machines have hypervisors that take time, a rival on one worker, and lost packets. 48 workers should show a fault of their combination before 400 are paid for.
