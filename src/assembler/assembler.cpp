@@ -48,7 +48,7 @@ void Assembler::note_change() {
     const Step step = std::exchange(work->second.head, job->head) == job->head ? Step::seal : Step::publish;
     if (work->second.is_idle()) turns_.note_progress(step, work->second.stream);
     if (!has_backlog(*job, open) || !looks_harmed(context_, job->record->stream)) continue;
-    for (Turnstile* each : {&gate_.turnstile(), &sealing_}) each->note_harmed_progress();
+    for (Turnstile* each : {&gate_.turnstile(), &sealing_}) each->hold_backlogs();
   }
 }
 
@@ -75,7 +75,10 @@ wire::Task<> Assembler::schedule() {
     if (context_.loop.now() >= check_at) {
       check_at = context_.loop.now() + kCheckEvery;
       if (context_.ledger().keeping->is_fleet()) {
-        for (Turnstile* each : {&gate_.turnstile(), &sealing_}) each->note_trip(context_.roll.usual_trip());
+        for (Turnstile* each : {&gate_.turnstile(), &sealing_}) {
+          each->note_trip(context_.roll.usual_trip());
+          if (is_just_back(context_.ledger(), window_at(now_))) each->hold_backlogs();
+        }
       }
       stirred_.merge(waiting_);
       waiting_.clear();

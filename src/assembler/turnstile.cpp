@@ -14,7 +14,7 @@ constexpr Nanos kYieldFor = 500 * kMillisecond;
 
 bool Turnstile::has_line() const { return !std::ranges::all_of(lines_, &std::deque<Waiter>::empty); }
 
-void Turnstile::note_harmed_progress() { yields_until_ = loop_.now() + kYieldFor; }
+void Turnstile::hold_backlogs() { yields_until_ = loop_.now() + kYieldFor; }
 
 bool Turnstile::has_place_for(Work work) const {
   return free_places_ > 0 &&

@@ -24,8 +24,8 @@ class Turnstile {
   bool has_line() const;
   // A place is held for a second at most, or longer while every call takes long.
   void note_trip(Nanos usual_trip) { usual_trip_ = usual_trip; }
-  // Some peer has taken a step in the backlog of a job that looks harmed.
-  void note_harmed_progress();
+  // The backlogs of jobs that do not look harmed keep to a few places for the next moment.
+  void hold_backlogs();
 
  private:
   struct Waiter {

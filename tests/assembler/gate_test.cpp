@@ -73,7 +73,7 @@ TEST_F(Backlogs, OfAHarmedJobGoToTheFront) {
 }
 
 TEST_F(Backlogs, OfOtherJobsKeepToOnePlaceWhileItAdvancesButPromptJobsDoNot) {
-  gate.turnstile().note_harmed_progress();
+  gate.turnstile().hold_backlogs();
   send(Work::backlog, 5);
   send(Work::prompt, 2);
   let_first_leave();
