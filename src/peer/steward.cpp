@@ -88,12 +88,18 @@ Steward::Steward(cluster::Context& context, std::size_t fleet_above) : context_(
   scope_.spawn(keep_watch());
 }
 
+// A fleet's small jobs cost a third as much, so peers that the assured jobs fill have most need to be one.
+bool Steward::has_many_jobs() const {
+  const auto& jobs = context_.ledger().jobs;
+  const auto is_open = [](const auto& job) { return job.second.record->last == cluster::JobRecord::kOpen; };
+  return context_.roll.own_health().refuses_jobs ? jobs.size() >= fleet_above_
+                                                 : std::cmp_greater(std::ranges::count_if(jobs, is_open), fleet_above_);
+}
+
 cluster::Keeping Steward::next_keeping() const {
   const cluster::LedgerState& ledger = context_.ledger();
   cluster::Keeping keeping = *ledger.keeping;
   if (!keeping.is_fleet()) {
-    const auto is_open = [](const auto& job) { return job.second.record->last == cluster::JobRecord::kOpen; };
-    if (static_cast<std::size_t>(std::ranges::count_if(ledger.jobs, is_open)) <= fleet_above_) return keeping;
     const std::set<wire::Address> all = cluster::keepers(context_);
     keeping.groups.assign(wire::kGroups, {.serving = {all.begin(), all.end()}});
   }
@@ -120,7 +126,7 @@ wire::Task<> Steward::keep_watch() {
   for (;;) {
     co_await wire::sleep(context_.loop, kStewardEvery);
     const cluster::LedgerState& ledger = context_.ledger();
-    if (!ledger.keeping->is_fleet() && ledger.jobs.size() <= fleet_above_) continue;
+    if (!ledger.keeping->is_fleet() && !has_many_jobs()) continue;
     if (!context_.mirror.fresh() || !ledger.occupied(context_.self) || context_.roll.rank(0) != 0) continue;
     // Moving its groups there and back would push other reports out of the budgets.
     if (any_given_up_runs(context_, context_.open_window() - kCountsAgainWithinWindows)) continue;

@@ -4,14 +4,15 @@
 
 namespace holdup::peer {
 
-// Makes the cluster a fleet once it runs more than so many jobs, and takes the first and last steps of each group's
-// move (cluster/keeping.hpp). The first peer in line does so, and the ledger settles any race.
+// Makes the cluster a fleet once it is offered more than so many jobs, and takes the first and last steps of each
+// group's move (cluster/keeping.hpp). The first peer in line does so, and the ledger settles any race.
 class Steward {
  public:
   Steward(cluster::Context& context, std::size_t fleet_above);
 
  private:
   wire::Task<> keep_watch();
+  bool has_many_jobs() const;
   cluster::Keeping next_keeping() const;
 
   cluster::Context& context_;

@@ -128,6 +128,22 @@ TEST_F(Admission, RacingHellosTakeNoMoreThanTheAssuredPlacesOfAMachineThatOthers
   EXPECT_GE(watched().size(), kAssured);
 }
 
+TEST_F(Admission, AClusterThatItsAssuredJobsFillBecomesAFleetWhenAnotherWaits) {
+  for (auto& [address, peer] : peers) {
+    peer.kill();
+    peer.settings.fleet_above = kAssured;
+    peer.settings.cores = 0.001;
+    peer.start();
+  }
+  offer(kAssured);
+  run(15);
+  EXPECT_FALSE(oracle.keeping().is_fleet());
+  start("another");
+  run(5);
+  EXPECT_EQ(refused_at("a"), 1);
+  EXPECT_TRUE(oracle.keeping().is_fleet());
+}
+
 TEST_F(Admission, ACrowdIsGivenTurnsThatKeepItsCostFixed) {
   constexpr std::size_t kCrowd = 1'500;
   offer(kOffered);
