@@ -11,9 +11,12 @@ constexpr Nanos kStaleFor = 2 * kSecond, kAskTheWayEvery = kSecond;
 
 }  // namespace
 
+// It is asked at every beat, and an outage leaves thousands of lots in one span.
 std::optional<WindowId> Locator::first_window_without_span() const {
-  for (const auto& [id, lot] : backlog_.lots()) {
-    if (directory_.span_of(window_of(id.first)) == nullptr) return window_of(id.first);
+  for (auto lot = backlog_.lots().begin(); lot != backlog_.lots().end();) {
+    const wire::Span* span = directory_.span_of(window_of(lot->first.first));
+    if (span == nullptr) return window_of(lot->first.first);
+    lot = backlog_.lots().lower_bound({first_slice(span->last + 1), 0});
   }
   return std::nullopt;
 }
