@@ -120,4 +120,4 @@ An expected failure passes while its bug shows, and fails once the bug is fixed.
 | 1338 | Packages silently omit unbuilt jars, the agent does not build against Flink 1.20, and the library does not load on RHEL 9. | none yet | [fixed before 0.7.0](fixed-before-0.7.0.md) |
 | 354 to 357, 539 | Summaries of incidents are outside the disk budgets, and the manual contradicts the product in three places. | none yet | [351](351-539-the-manual-contradicts-itself.md) |
 | 70, 359 to 361, 363 to 365, 968, 1701 | Some of the project's own checks are narrower than they should be, or raise false alarms. | `accuracy_open_968_*`, for 968 | [a last reading of changed checks](a-last-reading-of-changed-checks.md) |
-| 2112 | A small cluster whose few jobs fall unevenly on its peers refuses others while it has room. Two more simulated tests of admission and backlogs fail at other seeds than their own, and the simulation's harness once crashed. | `Admission.KeepsTheAdmittedJobsOnTime*`, for the first | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
+| 2112 | Three simulated tests of admission and backlogs fail at other seeds than their own, and the simulation's harness once crashed. | none yet | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
