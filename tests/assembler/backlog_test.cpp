@@ -5,7 +5,7 @@
 namespace holdup::assembler {
 namespace {
 
-TEST(Backlogs, MakeWayForDeliveriesOnlyJustAfterAnOutage) {
+TEST(JustBack, IsOnlyForSecondsAfterAnOutage) {
   cluster::LedgerState ledger;
   const auto add_span = [&](WindowId first, WindowId last) {
     ledger.spans[first] = std::make_shared<cluster::Stored<wire::Span>>(wire::Span{first, last});
