@@ -8,6 +8,6 @@
 
 **Test.** `test_a_spark_service_is_down_while_all_its_batches_fail`.
 
-**Cost, and what is left.** Such a service pages after a minute whatever its objectives allow. One with a batch an hour needs ten hours, so it still needs a `progress` objective. Dask's scheduler says no such thing.
+**Cost, and what is left.** Such a service pages after a minute whatever its objectives allow. One with a batch an hour needs ten hours, so it still needs a `progress` objective. Dask's scheduler says no such thing, which is open as 2191.
 
 **Dask with no worker.** The last change for [1922](1922-dask-with-no-worker-is-all-clear.md) had not been run live. It was now, and the job paged after 361 s, as designed.

@@ -62,6 +62,7 @@ An expected failure passes while its bug shows, and fails once the bug is fixed.
 | 2118 | A worker that reads its own input and then hangs on an outside system does not page if the last backlog that it told was 0. 0.6.0 paged for a lone one. | none yet | [2113](2113-2121-a-second-look-at-the-fixes.md) |
 | 1808 | A kill by YARN for memory, or by the kubelet for a failed liveness probe, reads as a stop on purpose. | `test_a_kill_for_memory_by_yarn_pages` (soak) | [1808](1808-launcher-was-not-shipped.md) |
 | 1064, 1242 | A failure after a job's close can read as a clean end, as can that of a PySpark program before Linux 6.15. | `test_a_failure_after_the_close_*` (soak) | [how a process ends](../how-a-process-ends.md) |
+| 2191 | A Dask service whose graphs all fail pages only if it has objectives. | none yet | [2099](2099-a-spark-service-whose-batches-all-fail.md) |
 | 2107 | A gradual slowdown does not page unless one stage or machine accounts for it. Nor does repeated work, or a fault in a stream's first 20 s. | none yet | [2100](2100-2111-older-bugs-that-had-no-number.md) |
 | 2108 | A C++ worker that a destructor leaves on the heap can end cleanly during a second exception. | none yet | [2100](2100-2111-older-bugs-that-had-no-number.md) |
 | | **A needless page** | | |
