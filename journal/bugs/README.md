@@ -69,7 +69,7 @@ An expected failure passes while its bug shows, and fails once the bug is fixed.
 | 1814 | PyTorch pages at a long first validation through a frozen encoder, and at a long first save if it gathers tensors as objects. | two in `test_open_torch.py` (soak) | [1814](1814-1851-1863-pytorch.md) |
 | 1185 | A rank's unmarked saves count as harm the first time, and each time if they are not punctual. | `test_a_ranks_first_unmarked_save_*` | [needless pages](../needless-pages.md) |
 | 1810 | A SIGTERM or SIGHUP to `srun` pages, as does one to the id of a process that then stops the job and fails, such as a torchrun within a script. | `test_a_stop_that_only_a_supervisor_within_a_script_sees_*` (soak) | [the launcher](../the-launcher.md) |
-| 2190 | A Dask or Spark job pages if its coordinator is cut off from the peers just as its work runs out, and the coordinator is called silent. 0.6.0 does the same. | none yet | [2115](2115-a-coordinator-that-was-only-cut-off.md) |
+| 2190 | A Dask or Spark job pages if its coordinator is cut off from the peers just as its work runs out, or for minutes while its tasks are long. 0.6.0 does the same. | none yet | [2115](2115-a-coordinator-that-was-only-cut-off.md) |
 | 2109 | A flat-out stream pages if it first slows down by its own nature after 20 s. So can a job that is stopped while only its own network is down. | none yet | [2100](2100-2111-older-bugs-that-had-no-number.md) |
 | 2090 | A job with the 0.6 library pages if it misses a change of authority. | none yet | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
 | 2086 | A short job once paged for 7 s after a fleet's restore. | none yet | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
