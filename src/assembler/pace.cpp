@@ -57,8 +57,7 @@ void Pace::note(const Reading& reading) {
   if (reading.reported_after) {
     starting_until_ = reading.at;
     last_report_delay_ = *reading.reported_after + delivery;
-    const Nanos per_slice = last_report_delay_ / (kSlicesPerWindow - reading.shed.slices);
-    least_per_slice_ = std::min(least_per_slice_.value_or(per_slice) + kDriftPerReport, per_slice);
+    note_report(kSlicesPerWindow - reading.shed.slices);
   }
   delay_ = std::max(own, last_report_delay_);
   note_trend(delays_, reading.at, delay_, kTrendTime);
@@ -85,7 +84,20 @@ void Pace::note(const Reading& reading) {
   const Nanos growth = has_backlog ? std::max<Nanos>(slowest - *least_delivery_, 0) : 0;
   const Nanos earned = has_backlog ? std::min(own, reading.sealed_for + growth) : own;
   excused_ = blameless ? lateness : std::clamp(excused_, lateness - earned, lateness);
-  lost_ = std::max(lateness - excused_, growth);
+  // The excuse is for the lateness just after a report. If several windows are under way at once as a rule, that then
+  // rises by a window before the next is due.
+  const Nanos rise = std::clamp<Nanos>(least_delays_.back().value_or(0) - kWindowLength, 0, kWindowLength);
+  lost_ = std::max(lateness - excused_ - rise, growth);
+}
+
+// With no queue, a report's delay grows at most in proportion to its slices. But it need not fall with fewer, as a very
+// large job's goes to its workers and its round trips.
+void Pace::note_report(int kept) {
+  for (int slices = 1; slices <= kSlicesPerWindow; ++slices) {
+    const Nanos bound = last_report_delay_ * std::max(slices, kept) / kept;
+    std::optional<Nanos>& least = least_delays_[slices - 1];
+    least = std::min(least.value_or(bound) + kDriftPerReport * slices, bound);
+  }
 }
 
 void Pace::note_slow_delivery(const Reading& reading) {
@@ -113,10 +125,8 @@ void Pace::note_backlog(Nanos delivery, bool blameless) {
 
 bool Pace::is_behind() const { return pressed_ && delay_ > kSlowDelivery; }
 
-// With no queue, a report's delay grows at most in proportion to its slices. A very large job's may be seconds.
 bool Pace::queues(int kept) const {
-  const Nanos expected = least_per_slice_ ? *least_per_slice_ * kept + kQueueing : kLongDelay;
-  return pressed_ && delay_ > std::min(expected, kLongDelay);
+  return pressed_ && delay_ > std::min(least_delays_[kept - 1].value_or(kLongDelay) + kQueueing, kLongDelay);
 }
 
 wire::Shed Pace::next(wire::Shed shed, WindowId window, bool may_pay) const {

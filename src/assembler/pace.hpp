@@ -11,6 +11,7 @@
 // and loses some again as soon as its reports queue.
 #pragma once
 
+#include <array>
 #include <deque>
 #include <optional>
 
@@ -49,14 +50,16 @@ class Pace {
   // By how much the delay has fallen in the last moments.
   Nanos fall() const { return delays_.empty() ? 0 : delays_.front().second - delay_; }
   bool queues(int kept) const;
+  void note_report(int kept);
   void note_backlog(Nanos delivery, bool blameless);
   void note_slow_delivery(const Reading& reading);
 
   Nanos delay_ = 0, last_report_delay_ = 0;
   std::deque<std::pair<Nanos, Nanos>> delays_;      // lately, each after its time
   std::deque<std::pair<Nanos, Nanos>> deliveries_;  // likewise
-  std::optional<Nanos> least_per_slice_;            // of the reports' delays, lately
   Nanos excused_ = 0, lost_ = 0;                    // the two parts of its lateness; the second is ground
+  // The most that a report of one slice, of two and so on takes with no queue, as the reports have lately shown.
+  std::array<std::optional<Nanos>, kSlicesPerWindow> least_delays_;
   // How long deliveries took when they began to be slow through no fault of the job, and the least since. Only what
   // they take beyond that is lost ground.
   Nanos backlog_ = 0;

@@ -34,5 +34,40 @@ TEST(Pace, TakesOneBurstOfSlowDeliveriesForNoOverloadWhileTheyAreRemembered) {
   EXPECT_GT(slices_shed(true), 0);
 }
 
+// What a job sheds in each second. Its windows are analysed side by side, and each takes as long as `delay_of` says,
+// however many slices it has.
+std::vector<int> shedding_of_deep_pipeline(const std::function<Nanos(WindowId)>& delay_of) {
+  Pace pace;
+  wire::Shed shed;
+  std::vector<int> slices;
+  WindowId next = 0;  // each closes at its own number of seconds
+  for (Nanos at = 0; at < 60 * kSecond; at += kSecond / 10) {
+    Pace::Reading reading{.at = at, .strain{.busy = 0.4}, .shed = shed};
+    for (; at >= next * kSecond + delay_of(next); ++next) reading.reported_after = at - next * kSecond;
+    reading.lateness = reading.sealed_for = at - next * kSecond;
+    pace.note(reading);
+    if (at % kSecond == kSecond * 9 / 10) slices.push_back((shed = pace.next(shed, 100 + at / kSecond, true)).slices);
+  }
+  return slices;
+}
+
+TEST(Pace, ShedsNothingForOneWindowThatTakesTwiceAsLongAsTheOthers) {
+  const auto slices = shedding_of_deep_pipeline(
+      [](WindowId window) { return window == 20 ? 5400 * kMillisecond : 2800 * kMillisecond; });
+  EXPECT_EQ(std::ranges::max(slices), 0);
+}
+
+TEST(Pace, GivesAllSlicesBackIfReportsTakeAsLongAsTheyDidWithThem) {
+  const auto slices = shedding_of_deep_pipeline([](WindowId window) { return (window == 20 ? 8 : 3) * kSecond; });
+  EXPECT_GT(std::ranges::max(slices), 0);
+  EXPECT_EQ(slices[45], 0);
+}
+
+TEST(Pace, ShedsIfEachReportOfADeepPipelineTakesLongerThanTheLast) {
+  const auto slices = shedding_of_deep_pipeline(
+      [](WindowId window) { return 3 * kSecond + std::max<WindowId>(window - 20, 0) * kSecond / 2; });
+  EXPECT_GT(slices[34], 0);
+}
+
 }  // namespace
 }  // namespace holdup::assembler
