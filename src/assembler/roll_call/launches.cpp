@@ -11,9 +11,9 @@ namespace {
 bool has_run(const Run& run) { return run.launch.is_elastic() ? run.began != 0 : !run.lives.empty(); }
 
 // Nothing for the note of a relay, which belongs to no life.
-std::optional<Claim> claim_of(RollCall& call, segment::Key key) {
-  const SourceId id = call.origins.at(key).source;
-  Claim claim{.source = id, .began = kNever, .delivered = call.fenced.segments.at(key)};
+std::optional<Claim> claim_of(RollCall& call, segment::Key key, const Origin& origin) {
+  const SourceId id = origin.source;
+  Claim claim{.source = id, .began = kNever, .delivered = *origin.delivered};
   if (id == 0) return claim;
   claim.began = call.source(id).began;
   const Showing& showing = call.showings.at(id);
@@ -73,12 +73,14 @@ void begin_generation(RollCall& call) {
 }  // namespace
 
 void choose_run(RollCall& call) {
-  std::vector<std::set<WorkerId>> at_start(call.runs().size()), at_end(call.runs().size()), ever(call.runs().size());
-  for (const auto& [key, delivered] : call.fenced.segments) {
-    const std::size_t run = call.origins.at(key).run;
-    ever[run].insert(key.worker);
-    if ((delivered.slices & bit(call.result.spec.shed)) != 0) at_start[run].insert(key.worker);
-    if ((delivered.slices & bit(kSlicesPerWindow - 1)) != 0) at_end[run].insert(key.worker);
+  std::vector<std::vector<WorkerId>> at_start(call.runs().size()), at_end(call.runs().size()), ever(call.runs().size());
+  for (const auto& [key, origin] : call.origins) {
+    const auto count_in = [worker = key.worker](std::vector<WorkerId>& workers) {
+      if (workers.empty() || workers.back() != worker) workers.push_back(worker);
+    };
+    count_in(ever[origin.run]);
+    if ((origin.delivered->slices & bit(call.result.spec.shed)) != 0) count_in(at_start[origin.run]);
+    if ((origin.delivered->slices & bit(kSlicesPerWindow - 1)) != 0) count_in(at_end[origin.run]);
   }
   std::vector<Contender> contenders;
   for (std::size_t i = 0; i < call.runs().size(); ++i) {
@@ -91,21 +93,22 @@ void choose_run(RollCall& call) {
 
 void set_segments_aside(RollCall& call) {
   for (const auto& [id, showing] : call.showings) call.source(id).set_aside = false;
-  const auto is_analysable = [&](segment::Key key) {
-    return call.origins.at(key).run == call.analysed_run && call.enrol(key.worker);
+  const auto is_analysable = [&](segment::Key key, const Origin& origin) {
+    return origin.run == call.analysed_run && call.enrol(key.worker);
   };
   for (const auto& [key, origin] : call.origins) {
-    const auto claim = is_analysable(key) ? claim_of(call, key) : std::nullopt;
+    const auto claim = is_analysable(key, origin) ? claim_of(call, key, origin) : std::nullopt;
     if (claim) call.overlaps.add(key, *claim);
   }
-  for (const auto& [key, delivered] : call.fenced.segments) {
-    const std::uint16_t aside = is_analysable(key) ? call.overlaps.displaced(key) & delivered.slices : delivered.slices;
+  for (const auto& [key, origin] : call.origins) {
+    const std::uint16_t slices = origin.delivered->slices, contested = call.overlaps.contested(key);
+    const std::uint16_t displaced = contested == 0 ? 0 : call.overlaps.displaced(key);
+    const std::uint16_t aside = is_analysable(key, origin) ? displaced & slices : slices;
     if (aside != 0) set_aside(call, key, aside);
-    if (aside == delivered.slices) continue;
+    if (aside == slices) continue;
     call.any_analysed = true;
     // A slice that is spared only for a clock's error must not make a second launch a member of the generation.
-    if ((delivered.slices & ~call.overlaps.contested(key)) == 0) continue;
-    if (const SourceId id = call.origins.at(key).source; id != 0) call.showings.at(id).analysed = true;
+    if ((slices & ~contested) != 0 && origin.source != 0) call.showings.at(origin.source).analysed = true;
   }
 }
 

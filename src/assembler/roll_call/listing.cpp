@@ -90,19 +90,14 @@ void list_undelivered(RollCall& call) {
       for (const WorkerId worker : call.source(id).workers) list(call, {id, showing.run}, worker);
     }
     for (const auto& [key, slices] : showing.named) {
-      const auto found = call.fenced.segments.find(key);
-      const std::uint16_t there = found == call.fenced.segments.end() ? 0 : found->second.slices;
+      const auto found = call.origins.find(key);
+      const std::uint16_t there = found == call.origins.end() ? 0 : found->second.delivered->slices;
       if ((slices & ~there & ~showing.shed_of(key)) != 0) list(call, {id, showing.run}, key.worker);
     }
   }
-  for (const auto& [key, delivered] : call.fenced.segments) {
-    const Origin& origin = call.origins.at(key);
-    std::uint16_t named = 0;
-    if (origin.source != 0) {
-      const auto& all = call.showings.at(origin.source).named;
-      if (const auto found = all.find(key); found != all.end()) named = found->second;
-    }
-    if ((delivered.slices & ~named) != 0) list(call, origin, key.worker);
+  for (const auto& [key, origin] : call.origins) {
+    const std::uint16_t named = origin.source == 0 ? 0 : origin.named.value_or(0);
+    if ((origin.delivered->slices & ~named) != 0) list(call, origin, key.worker);
   }
 }
 

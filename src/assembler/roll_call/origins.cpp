@@ -45,8 +45,8 @@ void note_unstated_life(RollCall& call, const Origin& origin, WorkerId worker, c
 void readmit_by_segments(RollCall& call, std::multimap<Incarnation, SourceId>& by_process) {
   if (call.result.table.absent.empty()) return;
   std::set<Incarnation> unnamed;
-  for (const auto& [key, delivered] : call.fenced.segments) {
-    if (!call.origins.contains(key)) unnamed.insert(segment::process_of(key.incarnation));
+  for (const auto& [key, origin] : call.origins) {
+    if (!origin.named) unnamed.insert(segment::process_of(key.incarnation));
   }
   for (Run& absent : call.result.table.absent) {
     for (auto each = absent.sources.begin(); each != absent.sources.end();) {
@@ -74,25 +74,29 @@ void note_legacy_life(RollCall& call, WorkerId worker, const Delivered& delivere
 
 void trace_segments(RollCall& call) {
   std::multimap<Incarnation, SourceId> by_process;
+  call.origins.reserve(call.fenced.segments.size());
+  for (const auto& [key, delivered] : call.fenced.segments)
+    call.origins.emplace_hint(call.origins.end(), key, Origin{.delivered = &delivered});
   for (const auto& [id, showing] : call.showings) {
     by_process.emplace(call.source(id).process, id);
     for (const auto& [key, slices] : showing.named) {
-      if (call.fenced.segments.contains(key)) call.origins[key] = {id, showing.run};
+      if (const auto found = call.origins.find(key); found != call.origins.end())
+        found->second = {id, showing.run, slices, found->second.delivered};
     }
   }
   readmit_by_segments(call, by_process);
-  for (const auto& [key, delivered] : call.fenced.segments) {
-    const auto [origin, unnamed] = call.origins.try_emplace(key);
-    if (unnamed) origin->second = guess_origin(call, key, by_process);
-    if (origin->second.source == 0) {
+  for (auto& [key, origin] : call.origins) {
+    const Delivered& delivered = *origin.delivered;
+    if (!origin.named) (origin = guess_origin(call, key, by_process)).delivered = &delivered;
+    if (origin.source == 0) {
       note_legacy_life(call, key.worker, delivered);
       continue;
     }
-    call.showings.at(origin->second.source).has_segments = true;
-    Nanos& heard_until = call.source(origin->second.source).heard_until;
+    Showing& showing = call.showings.at(origin.source);
+    showing.has_segments = true;
+    Nanos& heard_until = call.source(origin.source).heard_until;
     heard_until = std::max(heard_until, call.start + std::bit_width(delivered.slices) * kSliceLength);
-    if (!call.showings.at(origin->second.source).closed)
-      note_unstated_life(call, origin->second, key.worker, delivered);
+    if (!showing.closed) note_unstated_life(call, origin, key.worker, delivered);
   }
 }
 

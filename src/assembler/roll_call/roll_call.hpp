@@ -5,6 +5,7 @@
 #include <limits>
 #include <set>
 
+#include "analysis/flat_map.hpp"
 #include "assembler/attendance.hpp"
 #include "assembler/vouching.hpp"
 
@@ -48,6 +49,8 @@ struct Showing {
 struct Origin {
   SourceId source = 0;
   std::size_t run = 0;
+  std::optional<std::uint16_t> named;  // the slices that its source's watermark names, if that has the key
+  const Delivered* delivered = nullptr;
 };
 
 struct RollCall {
@@ -71,8 +74,8 @@ struct RollCall {
   Attendance result{.table = before};
   std::size_t analysed_run = 0;
   std::map<SourceId, Showing> showings;
-  std::map<SourceId, WindowId> lacking_from;  // the earliest that any of its statements gives
-  std::map<segment::Key, Origin> origins;
+  std::map<SourceId, WindowId> lacking_from;        // the earliest that any of its statements gives
+  analysis::FlatMap<segment::Key, Origin> origins;  // of all the fenced segments
   Overlaps overlaps{fenced.window};
   bool any_analysed = false;
   bool manager_speaks = false;  // so the window has a report, and the job stays open

@@ -16,7 +16,7 @@ void note_death(Source& known, Nanos time) {
 // A provisional watermark comes first, and may tell of less that was shed.
 void note_recorded(RollCall& call, wire::Recorded recorded, Showing& showing) {
   const segment::Key key{recorded.worker, recorded.incarnation};
-  showing.named[key] |= recorded.slices;
+  showing.named.try_emplace(showing.named.end(), key)->second |= recorded.slices;
   recorded.shed &= recorded.slices & (bit(wire::Shed::kMostSlices) - 1U);
   if (recorded.shed == 0) return;
   showing.shed[key] = recorded;
@@ -83,7 +83,7 @@ void hear(RollCall& call, const Statement& statement) {
   resumes_with = std::max(resumes_with, statement.resumes_with);
   note_workers(call, statement);
   for (const wire::Life& life : statement.lives) {
-    if (closes) showing.lives[life.worker] = life;
+    if (closes) showing.lives.insert_or_assign(showing.lives.end(), life.worker, life);
     if (life.was_lived()) note_life(call, statement, life);
   }
   if (!run.launch.is_elastic()) return;
