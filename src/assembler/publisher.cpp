@@ -12,6 +12,7 @@
 #include "assembler/local_slices.hpp"
 #include "assembler/shed_window.hpp"
 #include "assembler/stock.hpp"
+#include "assembler/turns.hpp"
 #include "base/hash.hpp"
 #include "cluster/inability.hpp"
 
@@ -163,6 +164,11 @@ auto Publisher::compute(Step step) {
   return wire::offload(context_.loop, wire::Lane::analysis, std::move(guarded), manifest_->stream);
 }
 
+// Its own steps are long enough to pass for a stall.
+std::shared_ptr<void> Publisher::claim_if_large() const {
+  return workers_ < kLargeJobWorkers ? nullptr : context_.roll.claim({manifest_->stream, window_});
+}
+
 bool Publisher::is_at_home() const {
   const cluster::Ref<wire::Span> span = context_.ledger().span_of(window_);
   // The jobs that made the cluster a fleet began before it was one, and may be thousands.
@@ -261,6 +267,7 @@ wire::Task<Publisher::Outcome> Publisher::analyse(Gate& gate, std::size_t leased
       counting ? step() : allowance->spend(step);
     };
     steps_.begin("adding up");
+    const std::shared_ptr<void> claim = claim_if_large();
     co_await compute(std::move(accept));
   }
   co_return Outcome::analysed;
@@ -294,7 +301,9 @@ wire::Task<> Publisher::publish() {
     return pack(store::Published{manifest.spec.job, manifest.spec.window, manifest.previous,
                                  store::Published::compress(report), pack(manifest), reach});
   };
+  std::shared_ptr<void> claim = claim_if_large();
   std::string record = co_await compute(std::move(write));
+  claim.reset();
   if (record.size() > kMaxRecordBytes && spec_.unanalysed == Unanalysed::no)
     throw cluster::Unable{Unanalysed::too_large};
   if (lodges && pending()) {

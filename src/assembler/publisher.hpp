@@ -44,6 +44,7 @@ class Publisher {
   wire::Task<> work(Gate& gate, const wire::MemoryPool::Lease& lease);
   enum class Outcome { analysed, unanswered, start_again };
   wire::Task<Outcome> analyse(Gate& gate, std::size_t leased_bytes);
+  std::shared_ptr<void> claim_if_large() const;
   bool is_at_home() const;
   // Answers the inquiry's questions on this peer.
   wire::Task<Outcome> analyse_at_home(Gate& gate);

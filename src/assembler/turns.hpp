@@ -12,9 +12,9 @@ namespace holdup::assembler {
 
 // From this size on, a job's steps are long enough to make a peer miss pings, and too costly to do twice.
 inline constexpr std::size_t kLargeJobWorkers = 1024;
-// How much longer a peer that is at work on such a job is left to it: a second, for the largest.
+// How much longer a peer that is at work on such a job is left to it: a quarter of a second, for the largest.
 constexpr Nanos head_start(std::size_t workers) {
-  return workers < kLargeJobWorkers ? 0 : std::min(static_cast<Nanos>(workers) * 60 * kMicrosecond, kSecond);
+  return workers < kLargeJobWorkers ? 0 : std::min(static_cast<Nanos>(workers) * 15 * kMicrosecond, kSecond);
 }
 
 class Turns {
