@@ -5,12 +5,17 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdlib>
+#include <mutex>
 #include <utility>
 
 namespace holdup::analysis {
 namespace {
 
+// A Share borrows at least this much at a time, so that threads seldom meet.
+constexpr std::int64_t kLeastLoanBytes = 64 * kKiB;
+
 thread_local Allowance* allowance_of_thread = nullptr;
+std::mutex lending_mutex;
 
 }  // namespace
 
@@ -18,11 +23,27 @@ Allowance::Use::Use(Allowance* allowance) : outer_(std::exchange(allowance_of_th
 
 Allowance::Use::~Use() { allowance_of_thread = outer_; }
 
+Allowance::Share::~Share() {
+  if (own_.lender_ == nullptr) return;
+  const std::scoped_lock lock(lending_mutex);
+  own_.lender_->left_ += own_.left_;
+  own_.lender_->outgrown_ |= own_.outgrown_;
+}
+
+void Allowance::borrow(std::size_t bytes) {
+  const std::scoped_lock lock(lending_mutex);
+  const auto wanted = static_cast<std::int64_t>(std::min<std::size_t>(bytes, lender_->left_));
+  const std::int64_t loan = std::min(std::max(wanted, kLeastLoanBytes), lender_->left_);
+  lender_->left_ -= loan;
+  left_ += loan;
+}
+
 Allowance* Allowance::current() { return allowance_of_thread; }
 
 void Allowance::take(std::size_t bytes) {
   Allowance* const own = allowance_of_thread;
   if (own == nullptr) return;
+  if (std::cmp_greater(bytes, own->left_) && own->lender_ != nullptr) own->borrow(bytes - own->left_);
   if (std::cmp_greater(bytes, own->left_)) {
     own->outgrown_ = true;
     throw Outgrown();

@@ -43,14 +43,33 @@ class Allowance {
     Allowance* outer_;
   };
 
+  class Share;
+
   // This thread's, if any, for a thread that is to work on its behalf.
   static Allowance* current();
   static void take(std::size_t bytes);
   static void give_back(std::size_t bytes);
 
  private:
-  std::int64_t left_;
+  Allowance() = default;
+  void borrow(std::size_t bytes);
+
+  std::int64_t left_ = 0;
   bool outgrown_ = false;
+  Allowance* lender_ = nullptr;
+};
+
+// While it lives, this thread draws on the allowance, or on none, beside other threads that have a Share of it. No
+// thread may draw on it otherwise meanwhile.
+class Allowance::Share {
+ public:
+  explicit Share(Allowance* whole) : use_(whole != nullptr ? &own_ : nullptr) { own_.lender_ = whole; }
+  Share(const Share&) = delete;
+  ~Share();
+
+ private:
+  Allowance own_;
+  Use use_;
 };
 
 }  // namespace holdup::analysis

@@ -6,6 +6,7 @@
 #include <limits>
 #include <thread>
 
+#include "analysis/side_by_side.hpp"
 #include "api/server.hpp"
 #include "base/cores.hpp"
 #include "base/cpu_meter.hpp"
@@ -185,6 +186,7 @@ int run_peer(const Options& options) {
   catch_interrupts();
   const MemoryBudget memory = choose_budget(options.memory_bytes);
   const HeapTrimmer trimmer(memory);
+  analysis::use_cores(usable_cores());
   while (run_boot(options, memory)) {
   }
   return 0;

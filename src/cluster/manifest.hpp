@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "analysis/engine.hpp"
+#include "analysis/records.hpp"
 #include "base/flat_map.hpp"
 #include "cluster/bit_set.hpp"
 #include "segment/segment.hpp"
@@ -25,7 +26,7 @@ struct SegmentKey : segment::Key {
 struct SliceManifest {
   StreamId stream = 0;
   SliceId slice = 0;
-  std::vector<SegmentKey> keys;  // in order
+  analysis::Records<SegmentKey> keys;  // in order
   std::uint64_t digest = 0;
   MSGPACK_DEFINE(stream, slice, keys, digest)
 };

@@ -51,7 +51,7 @@ TEST_F(OneSliceAtATime, QuestionsDoNotPushEachOthersSlicesOutForEver) {
       cluster::Checksums checksums;
       checksums[only.key] = only.checksum;
       cluster::Ask request{{}, {stream, first_slice(first + 6) + i}, kMaxWorkers, analysis::census_question()};
-      request.slice.keys = {only.key};
+      request.slice.keys.push_back(only.key);
       request.slice.digest = cluster::digest_of(checksums);
       ++asked;
       network.call("a", wire::to_frame(cluster::Ask::kType, std::move(request)), kSecond, [&](wire::Frame frame) {

@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "analysis/side_by_side.hpp"
+
 namespace holdup::analysis {
 namespace {
 
@@ -111,13 +113,13 @@ void lend_habits(const Observation& seen, const FocusAges& focus, std::span<Memb
   for (auto& [role, lender] : lenders)
     std::ranges::replace_if(
         lender.second.groups, [&](std::uint32_t group) { return 2 * group_sizes[group] <= focus.size(); }, kNoPeer);
-  for (const WorkerId id : seen.ids()) {
-    if (has_its_own[id] || !members[id].is_alive()) continue;
+  for_each_worker(seen.workers.size(), [&](WorkerId id) {
+    if (has_its_own[id] || !members[id].is_alive()) return;
     const LentRole role = lent_role_of(seen.workers[id], members[id]);
     auto lender = lenders.find(role);
     if (lender == lenders.end()) lender = lenders.find({-1, role.second});
     if (lender != lenders.end()) static_cast<Habits&>(members[id]) = lender->second.second;
-  }
+  });
 }
 
 }  // namespace holdup::analysis

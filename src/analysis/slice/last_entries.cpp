@@ -33,8 +33,9 @@ std::vector<WorkerId> mark_large_groups(Outline& outline) {
 
 Records<LastEntry> find_last_entries(Timelines& lines, const Probes& probes) {
   std::map<std::pair<std::uint32_t, std::uint64_t>, LastEntry> lasts;
+  Front front;
   for (const WorkerId worker : probes.entrants) {
-    const Timeline line = lines.open(worker);
+    const Timeline line = lines.open(worker, front);
     const auto is_wanted = [&](std::uint32_t group) {
       return lasts.size() <= kMaxLastEntries && is_large_group(probes.large_groups, group);
     };

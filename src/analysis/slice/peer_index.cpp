@@ -25,6 +25,7 @@ inline void PeerIndex::translate(WorkerId& peer) {
   const WorkerId number = std::exchange(peer, slot_of(peer).index);
   if (peer != kStranger || (declared_ != 0 && number >= declared_)) [[likely]]
     return;
+  const std::scoped_lock lock(mutex_);
   strangers_.insert(number);
   if (declared_ == 0 && strangers_.size() > kMaxStrangers) strangers_.erase(std::prev(strangers_.end()));
 }

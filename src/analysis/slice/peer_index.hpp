@@ -2,6 +2,7 @@
 // in a slice knows that the two differ.
 #pragma once
 
+#include <mutex>
 #include <set>
 
 #include "analysis/numbering.hpp"
@@ -14,6 +15,7 @@ constexpr bool names_worker(segment::Kind kind) {
   return is_message(kind) || kind == segment::Kind::wait_on || kind == segment::Kind::awaits;
 }
 
+// Several threads may translate at once.
 class PeerIndex {
  public:
   // `declared` is the job's number of workers, or 0 if it is elastic.
@@ -35,6 +37,7 @@ class PeerIndex {
   std::vector<Slot> slots_;  // a hash table that is at most a quarter full
   unsigned shift_;
   std::uint32_t declared_;
+  std::mutex mutex_;  // guards the next
   std::set<WorkerId> strangers_;
 };
 

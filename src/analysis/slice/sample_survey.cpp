@@ -87,23 +87,23 @@ std::string survey_samples(std::vector<SampledWorker> workers, std::span<const s
 
 void SampleReader::add(std::string_view part, std::span<const segment::OpId> ops) {
   std::vector<std::uint32_t> places;  // of this part's frames
+  segment::KeyCounts counts;
   for (segment::Reader in(part); in.left() > 0 && !ops.empty();) {
     const auto entry = static_cast<SampleEntry>(in.number(static_cast<std::uint8_t>(SampleEntry::keys)));
-    WorkerSamples& worker = workers[in.number(kWorkerNumbers)];
+    const auto id = static_cast<WorkerId>(in.number(kWorkerNumbers));
+    const bool keeps = id >= first_ && id < end_;
     const segment::OpId op = ops[in.number(ops.size() - 1)];
     if (entry == SampleEntry::keys) {
-      segment::KeyCounts counts;
       counts.records = in.number(segment::kMaxKeyCount);
-      counts.heavy.resize(in.number(segment::kMaxHeavyKeys));
-      for (auto& [text, count] : counts.heavy) {
-        text = in.text();
-        count = in.number(counts.records);
+      counts.heavy.clear();
+      for (std::size_t left = in.number(segment::kMaxHeavyKeys); left > 0; --left) {
+        const std::string_view text = in.text();
+        const std::uint64_t count = in.number(counts.records);
+        if (keeps) counts.heavy.emplace_back(std::string(text), count);
       }
-      worker.keys[op].add(counts);
+      if (keeps) workers[id].keys[op].add(counts);
       continue;
     }
-    SampledStack& stack = worker.stacks.emplace_back(op);
-    stack.ends_in_remote = entry == SampleEntry::stack_with_remote;
     std::array<std::uint32_t, segment::kMaxStackDepth + 1> read{};
     std::size_t depth = 0;
     while (const std::size_t number = in.number(depth < read.size() ? places.size() + 1 : 0)) {
@@ -115,8 +115,10 @@ void SampleReader::add(std::string_view part, std::span<const segment::OpId> ops
       read[depth++] = places[number - 1];
     }
     if (depth == 0) throw Error("a survey holds an empty stack");
-    stack.frames.assign(read.begin(), read.begin() + depth);
-    stack.own_depth = in.number(depth - 1);
+    const auto own_depth = static_cast<std::uint32_t>(in.number(depth - 1));
+    if (!keeps) continue;
+    workers[id].stacks.push_back(
+        {op, {read.begin(), read.begin() + depth}, own_depth, entry == SampleEntry::stack_with_remote});
   }
 }
 

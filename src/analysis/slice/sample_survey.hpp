@@ -6,6 +6,7 @@
 
 #include <map>
 
+#include "base/limits.hpp"
 #include "segment/samples.hpp"
 
 namespace holdup::analysis {
@@ -38,6 +39,9 @@ std::string survey_samples(std::vector<SampledWorker> workers, std::span<const s
 // Adds up the parts of a window's surveys.
 class SampleReader {
  public:
+  // It keeps the samples of the workers from `first` up to `end`, and the frames of all.
+  explicit SampleReader(WorkerId first = 0, WorkerId end = kWorkerNumbers + 1) : first_(first), end_(end) {}
+
   // `ops` maps the survey's operators to the window's. Throws Error.
   void add(std::string_view part, std::span<const segment::OpId> ops);
 
@@ -45,6 +49,7 @@ class SampleReader {
   std::vector<std::string> frames;
 
  private:
+  WorkerId first_, end_;
   std::map<std::string, std::uint32_t, std::less<>> places_;
 };
 

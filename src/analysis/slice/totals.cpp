@@ -16,6 +16,9 @@ constexpr std::size_t kMaxOutputs = 16384;
 // With up to this many workers, the sample and the paths reach most, so their timelines are kept. With more, the memory
 // of each timeline serves the next while it is still in the cache.
 constexpr std::size_t kKeptTimelines = 1024;
+// An audit then opens only the workers that sent to its receivers. A longer list would take as much as the timeline.
+constexpr std::int64_t kMostAddressees = 768;
+static_assert(kMarkedWorkers <= UINT16_MAX);
 
 class Totaller {
  public:
@@ -27,7 +30,7 @@ class Totaller {
     survey_.names.reserve(3 * rows);
   }
 
-  void add(const Timeline& line, const Front& front) {
+  void add(const Timeline& line, const Front& front, std::vector<std::uint16_t>* addressees) {
     line.events.prefetch_peers();
     samples_.clear();
     if (!front.head.vitals.samples.empty()) write_samples(samples_, front.head.vitals.samples);
@@ -40,7 +43,7 @@ class Totaller {
     add_told(line.worker, front.totals);
     add_outputs_and_waits(line.worker, front.totals);
     add_outline(line);
-    add_summary(line);
+    add_summary(line, addressees);
   }
 
   Totals take() && { return std::move(totals_); }
@@ -56,7 +59,8 @@ class Totaller {
   void add_names_and_signs(WorkerId worker, const segment::Segment& head) {
     const std::size_t room = kMaxNamesBytes / 3 / workers_;
     for (const std::string* name : {&head.names.worker, &head.names.process, &head.names.host}) {
-      survey_.names.push_back(name->size() <= room ? *name : segment::clean_name(name->substr(0, room)));
+      name->size() <= room ? survey_.names.push_back(*name)
+                           : survey_.names.push_back(segment::clean_name(name->substr(0, room)));
     }
     if (!head.vitals.empty()) {
       Signs& signs = survey_.signs.emplace_back(worker);
@@ -135,12 +139,12 @@ class Totaller {
     for (const std::uint32_t group : scratch_) outline.members.push_back(mark_of_group(group) + line.worker);
   }
 
-  void add_summary(const Timeline& line) {
+  void add_summary(const Timeline& line, std::vector<std::uint16_t>* addressees) {
     WorkerSummary& summary = survey_.workers.emplace_back(line.summary);
     summary.op = ops_[summary.op];
     if (summary.awaited >= workers_) std::tie(summary.awaited, summary.awaited_for) = std::pair(kNoPeer, 0);
     if (summary.expected.from >= workers_) summary.expected = {};
-    summary.sent = line.events.count_peers(segment::Kind::send, totals_.addressed);
+    summary.sent = line.events.count_peers(segment::Kind::send, totals_.addressed, addressees);
     summary.received = line.events.count_peers(segment::Kind::recv, totals_.heard);
     line.events.meet_awaited_peers();
     summary.dropped |= line.events.seen_damage();
@@ -161,29 +165,47 @@ class Totaller {
   std::vector<std::uint32_t> scratch_;
 };
 
-}  // namespace
-
-Totals take_totals(Timelines& lines, bool sampled) {
-  if (lines.size() > kMarkedWorkers) throw std::length_error("a slice has too many workers");
-  std::vector<WorkerId> present;
-  for (WorkerId worker = 0; worker < lines.size(); ++worker) {
-    if (!lines.segments(worker).empty()) present.push_back(worker);
-  }
+Totals total_workers(Timelines& lines, bool sampled, std::span<const WorkerId> present,
+                     Timelines::Addressees& addressees) {
   Totaller totaller(lines.size(), present.size(), sampled);
+  Front front;
   for (std::size_t i = 0; i < present.size(); ++i) {
     if (i + 1 < present.size()) {
       const std::string_view next = lines.segments(present[i + 1]).front().view();
       prefetch(next);
       __builtin_prefetch(&next.back());
     }
-    Timeline line = lines.open(present[i]);
-    totaller.add(line, lines.front());
-    if (!sampled || lines.size() <= kKeptTimelines || line.was_converted()) lines.keep(std::move(line));
+    Timeline line = lines.open(present[i], front);
+    const bool keeps = !sampled || lines.size() <= kKeptTimelines || line.was_converted();
+    const bool notes = !keeps && line.events.count(segment::Kind::send) <= kMostAddressees;
+    totaller.add(line, front, notes ? &addressees.all : nullptr);
+    if (notes) addressees.ends.emplace_back(line.worker, addressees.all.size());
+    if (keeps) lines.keep(std::move(line));
   }
-  Totals totals = std::move(totaller).take();
+  return std::move(totaller).take();
+}
+
+}  // namespace
+
+std::vector<Totals> take_totals(Timelines& lines, bool sampled, std::span<const std::vector<WorkerId>> parts) {
+  if (lines.size() > kMarkedWorkers) throw std::length_error("a slice has too many workers");
+  std::vector<Totals> totals(parts.size());
+  std::vector<Timelines::Addressees> addressees(parts.size());
+  lines.for_each_part(parts.size(), [&](std::size_t i) {
+    Timelines::Addressees own;
+    totals[i] = total_workers(lines, sampled, parts[i], own);
+    own.all.shrink_to_fit();
+    addressees[i] = std::move(own);
+  });
+  for (Timelines::Addressees& own : addressees) lines.note(std::move(own));
   if (const PeerIndex* peers = lines.peers())
-    totals.survey.strangers.assign(peers->strangers().begin(), peers->strangers().end());
+    totals.front().survey.strangers.assign(peers->strangers().begin(), peers->strangers().end());
   return totals;
+}
+
+Totals take_totals(Timelines& lines, bool sampled) {
+  const std::vector<WorkerId> present = lines.present();
+  return std::move(take_totals(lines, sampled, {&present, 1}).front());
 }
 
 }  // namespace holdup::analysis

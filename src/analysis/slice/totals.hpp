@@ -6,6 +6,9 @@
 
 namespace holdup::analysis {
 
+// For each of the parts, which are as from Timelines::divide.
+std::vector<Totals> take_totals(Timelines& lines, bool sampled, std::span<const std::vector<WorkerId>> parts);
+// As one part.
 Totals take_totals(Timelines& lines, bool sampled);
 
 }  // namespace holdup::analysis

@@ -101,13 +101,14 @@ Passages::Receiver read_receiver(Timelines& lines, WorkerId to, std::size_t rece
 
 // In order of sender.
 void read_sends(Timelines& lines, const Books& books, auto take) {
+  const auto is_covered = [&](WorkerId to) { return books.covers(to); };
   for (WorkerId from = 0; from < lines.size(); ++from) {
-    if (lines.segments(from).empty()) continue;
-    lines.at(from).for_each_to(
-        segment::Kind::send, [&](WorkerId to) { return books.covers(to); },
-        [&](const Ends& send, Offset offset) {
-          take(Passage{from, send.peer, send.label, offset, send.seq});
-        });
+    if (!lines.may_send_to(from, is_covered)) continue;
+    lines.borrow(from, [&](const Timeline& line) {
+      line.for_each_to(segment::Kind::send, is_covered, [&](const Ends& send, Offset offset) {
+        take(Passage{from, send.peer, send.label, offset, send.seq});
+      });
+    });
     Events::forget_groups();
   }
 }

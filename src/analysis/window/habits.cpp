@@ -1,5 +1,6 @@
 #include "analysis/window/habits.hpp"
 
+#include "analysis/side_by_side.hpp"
 #include "analysis/window/members.hpp"
 
 namespace holdup::analysis {
@@ -103,7 +104,7 @@ std::vector<Member> update_habits(const Observation& seen, const std::set<std::s
   for (const Member& member : members) {
     if (!member.is_whole()) lacking.insert(member.crew);
   }
-  for (WorkerId id = 0; id < seen.workers.size(); ++id) {
+  for_each_worker(seen.workers.size(), [&](WorkerId id) {
     const WorkerFacts& worker = seen.workers[id];
     Member& member = members[id];
     const bool whole = member.is_whole();
@@ -131,7 +132,7 @@ std::vector<Member> update_habits(const Observation& seen, const std::set<std::s
     member.takes_tasks |= !worker.tasks.empty();
     note_groups(worker, member.groups);
     if (learn) note_lengths(seen, worker, usual_step, member);
-  }
+  });
   return members;
 }
 
@@ -143,15 +144,15 @@ std::set<std::string> find_fillers(const Observation& seen, std::span<const Memb
   for (WorkerId id = 0; id < seen.workers.size(); ++id) {
     const WorkerFacts& worker = seen.workers[id];
     const bool used_to_wait = before[id].usual_busy > 0 && before[id].usual_busy < kNeverIdle;
-    const Nanos accounted =
-        worker.total(&WorkerSummary::busy) + worker.total(&WorkerSummary::blocked) + worker.total(&WorkerSummary::idle);
-    const bool awaits =
-        std::ranges::any_of(worker.slices, [](const WorkerSummary& slice) { return slice.awaited != kNoPeer; });
+    const auto is_accounted_for = [&] {
+      return of_window(worker.total(&WorkerSummary::busy) + worker.total(&WorkerSummary::blocked) +
+                       worker.total(&WorkerSummary::idle)) >= percent(99);
+    };
+    const auto awaits = [](const WorkerSummary& slice) { return slice.awaited != kNoPeer; };
     for (const OpUse& use : worker.uses) {
-      const bool fills =
-          2 * use.looping > use.busy && of_window(accounted) >= percent(99) && !takes_the_input(worker, use);
+      const bool fills = 2 * use.looping > use.busy && is_accounted_for() && !takes_the_input(worker, use);
       votes[use.op] += fills ? 1 : -1;
-      if (fills && awaits && !used_to_wait) ended_by_message[use.op] = true;
+      if (fills && !used_to_wait && std::ranges::any_of(worker.slices, awaits)) ended_by_message[use.op] = true;
     }
   }
   for (OpId op = 0; op < votes.size(); ++op) {

@@ -1,5 +1,6 @@
 #include "analysis/window/members.hpp"
 
+#include "analysis/side_by_side.hpp"
 #include "analysis/window/crews.hpp"
 #include "analysis/window/message_count.hpp"
 
@@ -112,10 +113,17 @@ void rank_crews(const Observation& seen, std::vector<Member>& members) {
 void number_places(std::vector<Member>& members) {
   std::map<std::string_view, int> hosts;
   std::map<std::pair<std::string_view, std::string_view>, int> processes;
-  for (Member& member : members) {
+  for (const Member* last = nullptr; Member & member : members) {
     const auto& [worker, process, host] = member.names;
-    if (!host.empty()) member.host = hosts.try_emplace(host, hosts.size()).first->second;
-    if (!process.empty()) member.process = processes.try_emplace({process, host}, processes.size()).first->second;
+    // Neighbours mostly share both.
+    const bool same_host = last != nullptr && last->names.host == host;
+    const bool same_process = same_host && last->names.process == process;
+    if (!host.empty()) member.host = same_host ? last->host : hosts.try_emplace(host, hosts.size()).first->second;
+    if (!process.empty()) {
+      member.process =
+          same_process ? last->process : processes.try_emplace({process, host}, processes.size()).first->second;
+    }
+    last = &member;
   }
 }
 
@@ -133,7 +141,7 @@ bool is_stranger(const Observation& seen, WorkerId id, const Member& member) {
 
 std::vector<Member> update_members(const Observation& seen, std::vector<Member> members) {
   const Receivers receivers = receivers_in(seen, members);
-  for (WorkerId id = 0; id < seen.workers.size(); ++id) {
+  for_each_worker(seen.workers.size(), [&](WorkerId id) {
     const WorkerFacts& worker = seen.workers[id];
     Member& member = members[id];
     const bool was_alive = member.is_alive();
@@ -144,9 +152,9 @@ std::vector<Member> update_members(const Observation& seen, std::vector<Member> 
     if (seen.spec.is_elastic() && !was_alive && !member.is_alive())
       static_cast<Habits&>(member) = {.entries = member.entries, .groups = member.groups};
     member.names = names_of(worker, member, was_alive);
-  }
-  number_places(members);
-  rank_crews(seen, members);
+  });
+  side_by_side(members.size(), 2,
+               [&](std::size_t turn) { turn == 0 ? number_places(members) : rank_crews(seen, members); });
   return members;
 }
 

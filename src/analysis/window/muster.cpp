@@ -1,5 +1,7 @@
 #include "analysis/window/muster.hpp"
 
+#include "analysis/window/rows.hpp"
+
 #include "analysis/window/renumbering.hpp"
 
 namespace holdup::analysis {
@@ -94,8 +96,7 @@ void add_last_names(const Survey& slice_before, Observation& seen) {
   for (WorkerId row = 0; row < numbering.size(); ++row) {
     const std::optional<WorkerId> id = seen.numbering.index(numbering.number(row));
     if (id && seen.workers[*id].opening_names != segment::Names()) continue;
-    const std::span names = std::span(slice_before.names).subspan(3 * std::size_t{row}, 3);
-    seen.last_names[numbering.number(row)] = {names[0], names[1], names[2]};
+    seen.last_names[numbering.number(row)] = names_in(slice_before, row);
   }
 }
 

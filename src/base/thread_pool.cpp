@@ -1,24 +1,24 @@
-#include "traces/pool.hpp"
+#include "base/thread_pool.hpp"
 
 #include <algorithm>
 #include <utility>
 
 #include "base/cores.hpp"
 
-namespace holdup::traces {
+namespace holdup {
 
-Pool::Pool(unsigned threads) {
+ThreadPool::ThreadPool(unsigned threads) {
   if (threads == 0) threads = usable_cores();
   for (unsigned i = 1; i < threads; ++i) helpers_.emplace_back([this] { help(); });
 }
 
-Pool::~Pool() {
+ThreadPool::~ThreadPool() {
   const std::lock_guard lock(mutex_);
   stopping_ = true;
   invited_.notify_all();
 }
 
-void Pool::for_each(std::size_t count, const std::function<void(std::size_t)>& turn) {
+void ThreadPool::for_each(std::size_t count, const std::function<void(std::size_t)>& turn) {
   if (count == 0) return;
   std::unique_lock lock(mutex_);
   turn_ = &turn;
@@ -34,7 +34,7 @@ void Pool::for_each(std::size_t count, const std::function<void(std::size_t)>& t
   if (failure_) std::rethrow_exception(std::exchange(failure_, nullptr));
 }
 
-void Pool::help() {
+void ThreadPool::help() {
   std::unique_lock lock(mutex_);
   for (;;) {
     invited_.wait(lock, [this] { return stopping_ || invitations_ > 0; });
@@ -48,7 +48,7 @@ void Pool::help() {
   }
 }
 
-void Pool::take_turns() {
+void ThreadPool::take_turns() {
   for (std::size_t i = next_++; i < count_; i = next_++) {
     try {
       (*turn_)(i);
@@ -61,4 +61,4 @@ void Pool::take_turns() {
   }
 }
 
-}  // namespace holdup::traces
+}  // namespace holdup
