@@ -25,6 +25,7 @@ Ratio slowness_of_next_in_line(const Case& now, const std::vector<Witness>& work
   }
   if (std::ssize(machines) < kLeastCrowd) return 0;
   std::vector<Ratio> ranked;
+  ranked.reserve(machines.size());
   for (const auto& [machine, slowness] : machines) ranked.push_back(slowness);
   keep_first(ranked, kNextInLine, std::greater());
   return ranked.back();
