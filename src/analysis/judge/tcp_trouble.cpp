@@ -235,9 +235,10 @@ class TcpPlacer {
 };
 
 // After heavy losses TCP sends nothing for seconds. So the accused network still holds a job that stays halted, unless
-// the pairs that were in trouble have been seen to be well.
+// the pairs that were in trouble have been seen to be well. Losses draw steps out, so the silence may come before a halt.
 const Finding* backed_off_network(const Case& now, const Symptom& symptom, std::span<const JudgedPair> pairs) {
-  if (symptom.halted.empty()) return nullptr;
+  const bool is_silent = pairs.empty() && symptom.is_slower();
+  if (symptom.halted.empty() && !is_silent) return nullptr;
   for (const Track& track : now.before.tracks) {
     const Finding& network = track.finding();
     const auto has_recovered = [&](const JudgedPair& pair) {
