@@ -235,7 +235,8 @@ class TcpPlacer {
 };
 
 // After heavy losses TCP sends nothing for seconds. So the accused network still holds a job that stays halted, unless
-// the pairs that were in trouble have been seen to be well. Losses draw steps out, so the silence may come before a halt.
+// the pairs that were in trouble have been seen to be well. Losses draw steps out, so the silence may come before a
+// halt.
 const Finding* backed_off_network(const Case& now, const Symptom& symptom, std::span<const JudgedPair> pairs) {
   const bool is_silent = pairs.empty() && symptom.is_slower();
   if (symptom.halted.empty() && !is_silent) return nullptr;
