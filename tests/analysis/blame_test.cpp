@@ -74,7 +74,7 @@ TEST(Blame, OfTwoSilencesItIsTheOneThatBeganWithTheHalt) {
 }
 
 // In a stall's first window the job has halted for long enough, but the true root may not have lasted so long yet.
-TEST(Blame, AnOldSilenceDoesNotKeepAStallThatItWasTheFirstToExplain) {
+TEST(Blame, AnOldSilenceIsNotNamedWheneverInItsSecondAStallBegins) {
   enum Fault { freezes, hangs, waits_for_a_store };
   for (const Fault fault : {freezes, hangs, waits_for_a_store}) {
     for (Nanos onset = kHaltAt; onset < kHaltAt + kSecond; onset += ms(100)) {
@@ -91,6 +91,7 @@ TEST(Blame, AnOldSilenceDoesNotKeepAStallThatItWasTheFirstToExplain) {
       script[1].silent_from = kCutOffAt;
       if (fault == freezes) script[3].silent_from = onset;
       const std::vector<Json> all = reports(script, 28);
+      for (const Json& report : all) EXPECT_NE(report["verdict"].value("host", ""), "h1") << fault << " at " << onset;
       for (const Json& report : std::span(all).subspan(23))
         EXPECT_EQ(report["verdict"].value("host", ""), "h3") << fault << " at " << onset;
     }

@@ -65,6 +65,9 @@ class SilentRoots : WaitGraph {
     if (found.recent.empty()) found.recent = std::move(unawaited);
     for (std::vector<Finding>* list : {&found.recent, &found.old_and_awaited, &found.old})
       doubt_if_cut_off(now_, *list);
+    // A halt counts from up to a step before its root began, so that may not be overdue yet.
+    if (symptom_.halted_for > 0 && symptom_.halted_for < now_.overdue() + now_.before.usual_step + kSliceLength)
+      std::erase_if(found.old, [&](const Finding& old) { return !was_the_root(old.witness.first); });
     doubt_if_several(found.old);
     return found;
   }
@@ -90,7 +93,7 @@ class SilentRoots : WaitGraph {
   Nanos since_incident() const { return seen_.end() - window_start(now_.before.incident.began); }
   Nanos long_after() const { return now_.overdue() + kLongestDrain; }
 
-  // An old silence may be named in a stall's first window, only because the true root has not shown yet.
+  // An old silence may be named early in a stall, only because the true root has not shown yet.
   bool was_the_root(WorkerId id) const {
     const Finding& named = now_.before.incident.finding;
     return now_.before.incident.goes_on() && named.culprit.kind == Trouble::silent_worker && !named.guessed &&
