@@ -23,6 +23,10 @@ Testers and readers (models) saw these once in 0.6.0, or read them in the code, 
 - In traces, a cut-off host with all the sinks of its pipeline was confirmed as lost, and a healthy farm of 2,400 executors was confirmed `slower` for 24 s.
 - By reading, a step that is one CUDA graph may accuse the ranks that wait, and `event.query()` keeps Python's lock.
 
+## The largest job
+
+- On a machine that lost most of its time to its host, a training job of 16,384 ranks shed from its first window, and five of its shed reports had a verdict that the benchmark took for wrong. One began "The job's throughput is 5% o". The reports were not kept.
+
 ## Not tried
 
 Cells with restores, full clusters or heavy load; drains on full pin quotas; Flink's adaptive scheduler and application mode; Spark's `--supervise`.
