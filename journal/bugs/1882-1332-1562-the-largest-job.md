@@ -12,7 +12,7 @@
 
 ## 1332: partial reports when a peer dies
 
-**Cause.** Not the death. The job writes 600 MB a second, and the twelve peers shared one disk. That disk took 1.9 GB a second for about its first 8 GB, and then 450 MB. From then on a write took 25 to 80 ms in place of under 1 ms, so the job shed, as it should. That moment comes after 10 to 20 s, and the peer dies at 13 s. The fence's copies and the incident's pin come on top, so in five of twelve runs it was the very window of the death. One run shed before the death, and one with no pins shed too. With the peers' directories in memory, the runs on a quiet host had no partial report.
+**Cause.** Not the death. The job writes 600 MB a second, and the twelve peers shared one disk. That disk took 1.9 GB a second for about its first 8 GB, and then 450 MB. From then on a write took 25 to 80 ms in place of under 1 ms, so the job shed, as it should. That moment comes after 10 to 20 s, and the peer dies at 13 s. The fence's copies and the incident's pin come on top, so in four of twelve runs it was the very window of the death. One run was stuck before the death, and one with no pins shed too. With the peers' directories in memory, the runs on a quiet host had no partial report.
 
 **What the death does cost.** A lost publisher was left its window for a head start of a second after it had been missed, which covered its adding up and judging. It now claims the window through those steps, and the head start is a quarter as long. That change and `LargestJob.TheNextPeerTakesAWindowUpSoonAfterItsPublisherIsMissed` come from the unlanded work.
 
