@@ -22,11 +22,11 @@ std::string with_authorities(std::string earlier, const wire::Secrets& given) {
 }  // namespace
 
 RenewalStep next_step(const wire::Secrets& given, const Trust& own, const std::vector<Trust>& others) {
-  const auto all_take = [&](const std::string& certificate) {
-    return std::ranges::all_of(
-        others, [&](const Trust& other) { return wire::is_vouched_for(certificate, other.authorities); });
+  const auto would_be_lost = [&](const Trust& other) {
+    return wire::is_vouched_for(own.certificate, other.authorities) &&
+           !wire::is_vouched_for(given.certificate, other.authorities);
   };
-  RenewalStep step{.shows_new = all_take(given.certificate) || !all_take(own.certificate)};
+  RenewalStep step{.shows_new = std::ranges::none_of(others, would_be_lost)};
   bool needs_earlier = !step.shows_new && !wire::is_vouched_for(own.certificate, given.authority);
   for (const Trust& other : others) {
     const bool by_earlier = wire::is_vouched_for(other.certificate, own.authorities);

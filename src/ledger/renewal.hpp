@@ -2,7 +2,7 @@
 // authorities only as it starts, and files reach the peers in any order, so the members ask each other how far they
 // are:
 //
-// - A member shows its new certificate once the others would take it.
+// - A member shows its new certificate once every member that takes its earlier one would take that too.
 // - It trusts its earlier authorities too, while a member shows a certificate that needs them.
 // - If its etcd fails with new authorities, it goes back to those with which it last voted.
 #pragma once

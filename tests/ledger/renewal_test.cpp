@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "sim/parts/network.hpp"
 #include "wire/issuer.hpp"
 
 namespace holdup::ledger {
@@ -32,9 +33,30 @@ TEST_F(RenewalSteps, AnAuthorityThatIsReplacedAtOnceStillOverlapsInEtcd) {
 
 TEST_F(RenewalSteps, OnlyAMemberThatIsShutOutHurriesARestart) {
   EXPECT_FALSE(next_step(fresh, before, {before, restarted}).lets_one_in);
+  EXPECT_TRUE(next_step(fresh, before, {before, after}).lets_one_in);
+}
+
+TEST_F(RenewalSteps, AMemberThatMissedARotationDoesNotPartTheOthers) {
   const RenewalStep step = next_step(fresh, before, {before, after});
-  EXPECT_TRUE(step.lets_one_in);
-  EXPECT_TRUE(step.shows_new);
+  EXPECT_FALSE(step.shows_new);
+  EXPECT_EQ(step.authorities, both);
+  EXPECT_FALSE(next_step(fresh, restarted, {before, after}).shows_new);
+  EXPECT_TRUE(next_step(fresh, before, {restarted, after}).shows_new);
+  EXPECT_TRUE(next_step(fresh, before, {after, after}).shows_new);
+}
+
+TEST(Renewals, AMemberWithNoCredentialsNeverWarnsOfEarlierOnes) {
+  sim::World world(1);
+  sim::Fabric fabric(world);
+  sim::Loop loop(world);
+  sim::Network network(fabric, loop, "a");
+  wire::Router router(network);
+  const auto members = [] { return std::vector<wire::Address>{"a"}; };
+  const auto votes = [] { return true; };
+  Renewal renewal("a", std::nullopt, nullptr, members, votes, loop, network, router);
+  renewal.before_start();
+  world.run_for(600 * kSecond);
+  EXPECT_EQ(renewal.warning(), "");
 }
 
 }  // namespace
