@@ -127,10 +127,10 @@ wire::Task<> Sealer::step(Turnstile& turnstile) {
 wire::Task<> Sealer::attempt(Record record, StepLog& steps) {
   const cluster::Ref<wire::Span> span = context_.ledger().span_from(record->next);
   if (!span) co_return;
-  if (span->first > record->next) {
-    JobRecord skipped = *record;
-    skipped.next = span->first;  // nobody took segments in a hole
-    co_await context_.mirror.commit(job()->change(name_, skipped, *job()->table));
+  if (span->first > record->next || cluster::may_be_sealed_by_old_peer(context_.ledger(), *record, *span)) {
+    JobRecord rewritten = *record;
+    rewritten.next = std::max(record->next, span->first);  // nobody took segments in a hole
+    co_await context_.mirror.commit(job()->change(name_, rewritten, *job()->table));
     co_return;
   }
   const bool all_in = co_await poll(record, span);

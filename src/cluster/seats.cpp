@@ -12,14 +12,19 @@ std::uint64_t occupant(const LedgerState& ledger, const JobRecord& job, const wi
   return latest == seat.boot || !ledger.gave_up(seat.peer, window) ? latest : 0;
 }
 
-bool may_have_unseen_seals(const LedgerState& ledger, const Stored<wire::Span>& span) {
+bool may_be_sealed_by_old_peer(const LedgerState& ledger, const Stored<JobRecord>& job,
+                               const Stored<wire::Span>& span) {
   constexpr int kFirstFormatWithBoots = 6;
   const auto may_run_earlier_format = [](const auto& peer) {
     return peer.second->format < kFirstFormatWithBoots && peer.second->duty != Duty::removed &&
            !peer.second->is_given_up();
   };
-  return ledger.restored_revision != 0 ||
-         (span.revision < ledger.format_revision && std::ranges::any_of(ledger.peers, may_run_earlier_format));
+  return std::max(job.revision, span.revision) < ledger.format_revision &&
+         std::ranges::any_of(ledger.peers, may_run_earlier_format);
+}
+
+bool may_have_unseen_seals(const LedgerState& ledger, const Stored<JobRecord>& job, const Stored<wire::Span>& span) {
+  return ledger.restored_revision != 0 || may_be_sealed_by_old_peer(ledger, job, span);
 }
 
 }  // namespace holdup::cluster

@@ -15,8 +15,12 @@ namespace holdup::cluster {
 // The boot that takes the job's segments of that window in the seat, or 0 if none does.
 std::uint64_t occupant(const LedgerState& ledger, const JobRecord& job, const wire::Seat& seat, WindowId window);
 
-// Whether the span's windows may have seals that know nothing of those rules, so that its seats cannot be inherited
-// yet: in a peer's backup, or on their way from a peer of a format before 6.
-bool may_have_unseen_seals(const LedgerState& ledger, const Stored<wire::Span>& span);
+// Whether a seal may be on its way from a peer of a format before 6, which knows nothing of those rules. Such a peer
+// reads nothing that was written since the format rose, so any write of the job's record fails its seal.
+bool may_be_sealed_by_old_peer(const LedgerState& ledger, const Stored<JobRecord>& job, const Stored<wire::Span>& span);
+
+// Whether the span's seats cannot be inherited yet: for that reason, or as a peer's backup may have seals of its
+// windows.
+bool may_have_unseen_seals(const LedgerState& ledger, const Stored<JobRecord>& job, const Stored<wire::Span>& span);
 
 }  // namespace holdup::cluster

@@ -93,7 +93,8 @@ PutStatus Admission::status_of(StreamId id, SliceId slice, WorkerId worker) {
   const wire::Seat& self = context_.self;
   const wire::Seat* seat = span->seat_of(self.peer, id, slice, span->shard_of(id, worker));
   if (seat == nullptr || !context_.roll.own_health().accepting) return PutStatus::absent;
-  const bool must_wait = !context_.ledger().is_latest(self) || cluster::may_have_unseen_seals(context_.ledger(), *span);
+  const bool must_wait =
+      !context_.ledger().is_latest(self) || cluster::may_have_unseen_seals(context_.ledger(), *stream->record, *span);
   if (*seat != self && must_wait) return PutStatus::retry;
   return cluster::occupant(context_.ledger(), job, *seat, window) == self.boot ? PutStatus::stored : PutStatus::absent;
 }

@@ -108,11 +108,25 @@ TEST_F(Restarts, ABootTakesNothingInWindowsForWhichItsPeerWasGivenUp) {
 TEST_F(Restarts, ABootTakesNothingWhileAPeerOfAnEarlierFormatMayBeSealing) {
   finish_other();
   at(2);
+  stage.ledger.holds_up = [](const ledger::Transaction& transaction) {
+    return transaction.writes.front().key == cluster::keys::job("job") ? 100 * kSecond : 0;
+  };
   commit(cluster::keys::peer("old"), pack(cluster::PeerRecord{.boot = 1, .format = 5}));
   commit(cluster::keys::kFormat, pack(cluster::kFormat));
   restart({"a"});
   at(4);
   EXPECT_EQ(answer_to_a_segment("a", 1), PutStatus::retry);
+  stage.ledger.holds_up = nullptr;
+  commit(cluster::keys::peer("old"), pack(cluster::PeerRecord{.duty = cluster::Duty::removed}));
+}
+
+TEST_F(Restarts, AnUpgradeBesideADeadPeerLeavesNoReportPartial) {
+  at(2.3);
+  kill_peers();
+  commit(cluster::keys::peer("old"), pack(cluster::PeerRecord{.boot = 1, .format = 5}));
+  commit(cluster::keys::kFormat, pack(cluster::kFormat));
+  start_peers();
+  EXPECT_EQ(amiss_through(14), "");
   commit(cluster::keys::peer("old"), pack(cluster::PeerRecord{.duty = cluster::Duty::removed}));
 }
 
