@@ -16,8 +16,8 @@ namespace holdup::holder {
 // out, so the clock runs on, and says how much of each tick those must not count.
 //
 // The windows that close after an outage queue behind its backlog, so their grace begins when the delivery of that
-// reaches them. This holds for a source that gains on the present by a tenth of the time that passes, and so for at
-// most ten times the outage's length.
+// reaches them. This holds for ten times the outage's length, which is enough on a link with a tenth to spare. Sources
+// that share a link get unequal parts of it, so one may first fall behind by as much again.
 class GraceClock {
  public:
   static constexpr Nanos kTick = 100 * kMillisecond;
@@ -39,11 +39,13 @@ class GraceClock {
     }
     open_window_ = open_window;
     excused_lag_ = std::max<Nanos>(excused_lag_ - elapsed / kSlowestGain, 0);
+    if (excused_lag_ == 0) most_lag_ = 0;
     while (reached_at_.size() > 1 && std::next(reached_at_.begin())->first <= next)
       reached_at_.erase(reached_at_.begin());
     if (std::exchange(outage_, false)) {
       backlog_through_ = open_window - 1;
       excused_lag_ = is_only_a_start(next, opened) ? 0 : std::clamp<Nanos>(lag_of(next), 0, excused_lag_);
+      most_lag_ = std::max(most_lag_, 2 * excused_lag_);
       hold(now);
     }
     if (now < held_until_) return;
@@ -72,7 +74,7 @@ class GraceClock {
   void took_segment(Nanos now, WindowId window, WindowId opened = 0) {
     const bool is_of_outage = window <= backlog_through_ && !is_only_a_start(window, opened);
     if (is_of_outage) hold(now);
-    const bool is_excused = excused_lag_ > 0 && lag_of(window) <= excused_lag_ + cluster::kGrace;
+    const bool is_excused = excused_lag_ > 0 && lag_of(window) <= std::max(most_lag_, excused_lag_) + cluster::kGrace;
     if ((is_of_outage || is_excused) && lag_of(window) > kHarmlessLag) {
       reached_at_.erase(reached_at_.upper_bound(window), reached_at_.end());
       reached_at_[window] = reading_;
@@ -119,6 +121,7 @@ class GraceClock {
   Nanos reading_ = 0, ticked_at_ = 0, held_until_ = 0, behind_until_ = 0, stuck_since_ = 0, withheld_ = 0;
   Nanos short_of_room_until_ = 0;
   Nanos excused_lag_ = kLongestBacklog;  // how far behind an outage may have left a source that has gained since
+  Nanos most_lag_ = 0;                   // of any source that is waited for, while that lasts
   Recent kept_out_, arriving_;
   std::map<WindowId, Nanos> reached_at_;  // the reading when such a source last delivered each, or an earlier one
   WindowId open_window_ = 0, backlog_through_ = 0, stuck_in_ = 0, outgrown_through_ = 0;

@@ -6,6 +6,19 @@ namespace holdup::client {
 namespace {
 
 // As when the cluster has been restored from a backup, and plans those windows again.
+// A small job is spread over all peers until it is given its group.
+TEST(Directory, PeersThatNoLongerTakePutsSayNothingOfTheLink) {
+  Directory directory({"a"});
+  const auto put = [&](const char* peer, Nanos sent, Nanos took) {
+    directory.peer(peer).put_sent(sent, kKiB);
+    directory.put_returned(peer, sent, sent + took, kKiB, false);
+  };
+  for (const char* peer : {"a", "b", "c", "d", "e", "f"}) put(peer, kSecond, kMillisecond);
+  EXPECT_EQ(directory.slow_after(), Directory::kSoonestSlow);
+  for (const char* peer : {"a", "b", "c"}) put(peer, 60 * kSecond, 2 * kSecond);
+  EXPECT_EQ(directory.slow_after(), Directory::kLatestSlow);
+}
+
 TEST(Directory, ASpanReplacesThoseThatItCovers) {
   const auto span = [](WindowId first, WindowId last, std::uint64_t boot) {
     return wire::Span{.first = first, .last = last, .seats = {{"a", boot}, {"b", boot}, {"c", boot}}};

@@ -31,6 +31,18 @@ TEST_P(ThinLinks, CostNoEventsAfterAnOutage) {
 
 INSTANTIATE_TEST_SUITE_P(, ThinLinks, testing::Combine(testing::Values(40, 55, 70), testing::Bool()));
 
+// Other processes of its machine take most of the link, until they have caught up.
+TEST_F(ThinLink, ASourceThatFirstLosesGroundLosesNoEvents) {
+  at(5.3);
+  kill_peers();
+  at(35);
+  fill(other, 103);
+  start_peers();
+  at(135);
+  fill(other, 40);
+  EXPECT_EQ(amiss_through(200), "");
+}
+
 TEST_F(ThinLink, ASourceThatDoesNotGainIsWaitedForOnlySoLong) {
   at(2.3);
   other.lateness = 10 * kSecond;

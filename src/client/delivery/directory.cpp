@@ -15,6 +15,8 @@ constexpr std::size_t kPutsAfterRefusal = 4;
 // spare would carry only Puts whose time is up.
 constexpr std::size_t kMaxLargePutsInFlight = 16, kFewBytesInFlight = 256 * kKiB;
 constexpr Nanos kRememberSlow = kSecond;
+// A peer that has taken no Put for so long is no holder of the job's, and its times say nothing of the link.
+constexpr Nanos kInUseFor = 10 * kSecond;
 constexpr int kSlowFactor = 3;
 constexpr Nanos kLeastRest = 20 * kMillisecond, kLongestRest = 250 * kMillisecond;
 
@@ -125,7 +127,7 @@ void Directory::put_returned(const wire::Address& address, Nanos sent, Nanos now
   peers_[address].put_returned(sent, now, bytes, busy, slow_after_);
   std::vector<Nanos> times;
   for (const auto& [other, health] : peers_) {
-    if (health.longest_put() > 0) times.push_back(health.longest_put());
+    if (health.longest_put() > 0 && now - health.returned_at() <= kInUseFor) times.push_back(health.longest_put());
   }
   if (times.size() >= 2)
     slow_after_ = std::clamp(kSlowFactor * lower_median(std::move(times)), kSoonestSlow, kLatestSlow);
