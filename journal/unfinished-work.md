@@ -61,6 +61,6 @@ Under a slow store, with six files in a batch, all ten late batches of a Spark 4
 
 ## Open
 
-- A Spark source that tells neither a latest offset nor files is taken to leave nothing unread. A driver that hangs while it asks its source for offsets looks idle, so only `throughput` shows that.
+- A Spark source that tells neither a latest offset nor files is taken to leave nothing unread.
 - A sink that buffers in its own client shows nothing until it blocks.
 - A connector's stale `pendingRecords` is believed.

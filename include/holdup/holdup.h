@@ -194,10 +194,11 @@ enum holdup_sign {
   HOLDUP_STATE_NS,
   HOLDUP_UNANSWERED_NS,
   HOLDUP_HELD_NS,
-  HOLDUP_PROCESS_CPU_NS
+  HOLDUP_PROCESS_CPU_NS,
+  HOLDUP_STUCK_NS
 };
 /* Adds to a holdup_sign in the present slice of a worker that is open in this process. A backlog, a watermark, an
- * upload's or held work's age, an input's time, a request's times and a count of checkpoints are replaced instead. Any
+ * upload's or some work's age, an input's time, a request's times and a count of checkpoints are replaced instead. Any
  * thread may call this and holdup_frame. They take a lock, so call them a few times a slice at most. */
 HOLDUP_API void holdup_vital(holdup_job* job, uint32_t worker, uint32_t sign, uint64_t value);
 /* Where the worker's code is in the present slice, such as "JdbcSink.flush". */

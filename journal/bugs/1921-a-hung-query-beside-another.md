@@ -10,4 +10,4 @@
 
 **Tests.** `UnfinishedWork.AStreamsLagCountsBesideItsBatches`, and `test_a_query_that_a_later_one_has_overtaken_tells_its_age`.
 
-**What is left.** The other query's outputs still count as `progress`.
+The other query's outputs still counted as `progress`, which was [2093](2093-2095-spark-queries-that-hang.md).

@@ -13,10 +13,9 @@ The author of each fix (a model) recorded these. Each has a number of its own, a
 | 2090 | Only the new library can tell the peers that it distrusts them. An old one's failed handshake shows only an address, which the roster does not keep and which would let any caller there silence a page. | [1811](1811-job-that-distrusts-the-peers.md) |
 | 2091 | A peer does not start with files that fail their trial. etcd's part of the trial is skipped with no `/dev/shm`, or with a very long host name. | [1840](1840-certificates-that-etcd-refuses.md) |
 | 2092 | A cut-off peer answers 503 only if it has none of the job's pins. | [2003](2000-2003-ranges-and-readers.md) |
-| 2093 | Any query's outputs count as the application's progress. | [1921](1921-a-hung-query-beside-another.md) |
 | 2094 | The launcher tells a sweep from a lone signal by a witness process, within 0.2 s. | [1850](../the-launcher.md) |
-| 2095 | The adapters do not see that work. One Spark stream's latency read 0.35 s, against its own 2.5 s. | [1804](../unfinished-work.md#open) |
+| 2095 | The adapters do not see that work. One Spark stream's latency read 0.35 s, against its own 2.5 s. | [2093](2093-2095-spark-queries-that-hang.md#what-is-left-of-2095) |
 | 2096 | A slow link or lost packets have no worker's share of the path, so the rule that puts a hot key before noisy machines does not help them. | [1861](1861-a-noisy-machine-before-a-hot-key.md) |
 | 2097 | A first start gets 30 s before the JobManager says that the job is down. A slow start looks like a redeploy that will never get its slots, so a longer wait would delay that page. | [2004](2004-a-slow-start-was-a-failure.md) |
 | 2098 | Windows in which two holders restarted need all three. The 0.6 library does not pace its backlog. | [1833](../inherited-seats.md#what-it-costs), [1834](../waiting-for-a-backlog.md) |
-| 2112 | The busiest peer sets the limit, so `Admission.KeepsTheAdmittedJobsOnTime*` admits six jobs where eight fit. At this seed that is a regression from 0.6. The bound is now an expected failure at the same seed. For a few commits it chose a seed that passed, which hid the bug. It fails at about half of all seeds, and a later check of it at one or two in ten, which is not traced. Others fail too: `FullCells.LeaveRefusedJobs*` at 2 of 10, and `BehindABacklog.ThePresentGoesFirst*` at 2 to 4 of 12. So any change to the simulation's timing can fail the gate. `simulate --successors 11` once crashed in `Faults::cut_off_for_good`, which was not traced. | [admission](../admission.md) |
+| 2112 | The busiest peer sets the limit, so `Admission.KeepsTheAdmittedJobsOnTime*` admits six jobs where eight fit. At this seed that is a regression from 0.6. The bound is now an expected failure at the same seed. For a few commits it chose a seed that passed, which hid the bug. It fails at about half of all seeds, and a later check of it at one or two in ten, which is not traced. Others fail too: `FullCells.LeaveRefusedJobs*` at 2 of 10, and `BehindABacklog.ThePresentGoesFirst*` at 2 to 4 of 12. So any change to the simulation's timing can fail the gate. `simulate --successors 11` once crashed in `Faults::cut_off_for_good`, as `join_while_cut_off` cut off a process that was not running. Commit 28f8fa0a had already mended that. Without its check the same seed crashes there again, and the gate plays that seed. | [admission](../admission.md) |

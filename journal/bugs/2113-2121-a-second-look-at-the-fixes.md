@@ -8,12 +8,10 @@ Two testers, both models, tried other forms of the bugs that had just been fixed
 
 | bug | cause | script |
 |---|---|---|
-| 2117 | In `next_step`, the newcomer makes both survivors show the new certificate while their etcd trusts only the old authority. That is in 0.6.0 too. `may_have_unseen_seals` stays true while a dead peer's record has format 5, and the grace runs out meanwhile. | `rotation_beside_a_dead_member.py`, `upgrade_under_load.py peers=4 dead=12` |
-| 2118 | `with_fetches_as_input` turns every outside wait of a caught-up source into a wait for input, and the fix of 1815 then excuses it. Counting a long run as work in `only_lacks_input` changed nothing, as the wait is no run by then. It needs the past to remember in which operator the source reads. | `streams.py only=db-chained` |
 
 ## Changed
 
-Each script has passed once since. They have only their scripts, and no test in the gate yet.
+Each script has passed once since. [2117](2117-a-rotation-or-an-upgrade-beside-a-dead-peer.md) and [2118](2118-a-consumer-that-hangs-on-its-database.md) have files of their own. The gate has `FinishedWork.ALongRunThatNoRecordWaitsFor*` for 2119, and `Renewals.AMemberWithNoCredentials*` for 2121.
 
 | bug | cause and change | script |
 |---|---|---|

@@ -29,16 +29,14 @@ An expected failure passes while its bug shows, and fails once the bug is fixed.
 | 1302 | An elastic job with no coordinator lists its old processes if it is killed, and relaunched elsewhere with the same `run` and other worker numbers. | `test_a_relaunch_with_other_numbers_*` (soak) | [relaunches](../relaunches.md) |
 | 1826 | A finished worker is listed if others go on recording its messages, or if a new coordinator vouches for it again. | `test_a_finished_worker_is_not_listed_after_*` (soak) | [who leaves the roster](../who-leaves-the-roster.md) |
 | 2082 | A restarted process is `silent` while its job's cell is cut off from the cells whose addresses it has. | none yet | [1844](1844-1845-2080-2083-cells-and-names.md) |
-| 1834 | After an outage, a link that is over half full can leave reports partial, with healthy workers listed as `silent`. | none yet | [waiting for a backlog](../waiting-for-a-backlog.md#still-open) |
 | 2085 | After a restore, an elastic job whose roster is over 256 KiB lists one worker needlessly. | none yet | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
 | | **A wrong all-clear** | | |
 | 1865 | There are all-clears between the stalls of one fault, and beside a latency of three times the usual. | `test_there_is_no_all_clear_between_the_stalls_*` | [1864](1864-1872-wrong-answers-and-figures.md) |
 | 960, 963 | A small rise in latency, or one that the job does not measure, is no finding. | `accuracy_open_960_*`, `accuracy_open_963_*` | [all clears and doubts](../all-clears-and-doubts.md) |
 | 344, 1691 | A fetch that slows by under a third can go unseen if its source tells no backlog or timestamps. So can any at a small source, while another reader is held back. | `NoBacklog.NorIsOneThatLosesAnEighth`; none yet for 1691 | [all clears and doubts](../all-clears-and-doubts.md) |
 | 1452 | A slow step can have an all-clear until it is overdue. | `OpenAnswers.TheFirstSecondsOfASlowStep*` | [measures after first contact](../measures-after-first-contact.md) |
-| 1667 | A Spark stream that waits for its checkpoint's storage looks idle, and some threads of a PySpark job are not counted as work. | none yet | [teams and history](../unlanded/teams-and-history.md) |
-| 2093 | A hung Spark query meets `progress` while another has outputs. | none yet | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
-| 2095 | A Spark driver that hangs as it asks for offsets looks idle. A sink's own buffer and Delta's lag are unseen, `latency` leaves out Spark's wait for its trigger, and a stale `pendingRecords` is believed. | none yet | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
+| 1667 | Some threads of a PySpark job are not counted as work. | none yet | [teams and history](../unlanded/teams-and-history.md) |
+| 2095 | A sink's own buffer and Delta's lag are unseen, `latency` leaves out Spark's wait for its trigger, and a stale `pendingRecords` is believed. | none yet | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
 | 2105 | A stage or lone worker that was always slow is not found, and a mild quota or a host that is slow from the start gets a few all-clears. | `test_a_harmed_job_has_no_all_clear`, for the slow host | [2100](2100-2111-older-bugs-that-had-no-number.md) |
 | 1867 | The summary of a Spark log overlooks failed attempts and an executor with one slow wave, and counts speculative copies. A profile's forward pass before `zero_grad` is "script code", and a profile that begins with 4 KB of other metadata is refused. | `test_open_imports.py` | [1864](1864-1872-wrong-answers-and-figures.md) |
 | | **A wrong culprit** | | |
@@ -59,7 +57,7 @@ An expected failure passes while its bug shows, and fails once the bug is fixed.
 | 2106 | A cut in a Flink SQL job can briefly read as a hot key, a deadlock or a slow link. | none yet | [2100](2100-2111-older-bugs-that-had-no-number.md) |
 | | **A missing page** | | |
 | 1303 | A job that dies as a whole during an outage of the cluster only warns. A killed PyTorch, Dask or MPI job pages only under `holdup run`. | `Ending.AHostThatIsLostDuringAnOutage*` | [whether to page](../whether-to-page.md) |
-| 2118 | A worker that reads its own input and then hangs on an outside system does not page if the last backlog that it told was 0. 0.6.0 paged for a lone one. | none yet | [2113](2113-2121-a-second-look-at-the-fixes.md) |
+| 2200 | A source that names a broker for every wait for input, and whose calls to a database take longer than those, has the two mixed up. A hang in the database then does not page, and a pause of input does. | `InputWaits.ADatabaseThatTakesLonger*` | [2118](2118-a-consumer-that-hangs-on-its-database.md) |
 | 1808 | A kill by YARN for memory, or by the kubelet for a failed liveness probe, reads as a stop on purpose. | `test_a_kill_for_memory_by_yarn_pages` (soak) | [1808](1808-launcher-was-not-shipped.md) |
 | 1064, 1242 | A failure after a job's close can read as a clean end, as can that of a PySpark program before Linux 6.15. | `test_a_failure_after_the_close_*` (soak) | [how a process ends](../how-a-process-ends.md) |
 | 2191 | A Dask service whose graphs all fail pages only if it has objectives. | none yet | [2099](2099-a-spark-service-whose-batches-all-fail.md) |
@@ -111,7 +109,6 @@ An expected failure passes while its bug shows, and fails once the bug is fixed.
 | 2080 | A peer on an empty disk can join the wrong cell for good, if one of its `--founders` has since moved there. | `test_a_replaced_peer_joins_its_own_cell_*` (soak) | [1844](1844-1845-2080-2083-cells-and-names.md) |
 | 2081 | The `give-up` that `status` advises is refused at another cell, and reports stay stopped. | `test_another_cell_takes_the_give_up_*` (soak) | [1844](1844-1845-2080-2083-cells-and-names.md) |
 | 2110 | Cells never forget a name and cannot be removed. A duplicate name leaves them Degraded for good, and a job waits for its own full cell though another has room. | none yet | [2100](2100-2111-older-bugs-that-had-no-number.md) |
-| 2117 | After `--rotate all` beside a dead member, its return or replacement stops the ledger for about 12 s. An upgrade beside a dead peer costs each job two seconds of events that were not yet acknowledged. | none yet | [2113](2113-2121-a-second-look-at-the-fixes.md) |
 | 2091 | A peer cannot restart while its certificates are refused. With no `/dev/shm`, or a very long host name, etcd does not try new ones first. | `test_a_peer_restarts_with_the_certificate_*` (soak) | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
 | 58 to 61, 2111 | Without credentials, any local user can administer the cluster. With them, all jobs share one token, any certificate of the authority can pose as a peer, and a revoked token's open stream goes on. | `test_a_revoked_tokens_stream_ends` (soak) | [2100](2100-2111-older-bugs-that-had-no-number.md) |
 | 1847 | A peer with its etcd member can take 1.3 GiB, against a budget of 1 GB, beside a coordinator that vouches quickly. | none yet | [1847](1847-1880-1884-late-answers.md) |
@@ -120,4 +117,4 @@ An expected failure passes while its bug shows, and fails once the bug is fixed.
 | 1338 | Packages silently omit unbuilt jars, the agent does not build against Flink 1.20, and the library does not load on RHEL 9. | none yet | [fixed before 0.7.0](fixed-before-0.7.0.md) |
 | 354 to 357, 539 | Summaries of incidents are outside the disk budgets, and the manual contradicts the product in three places. | none yet | [351](351-539-the-manual-contradicts-itself.md) |
 | 70, 359 to 361, 363 to 365, 968, 1701 | Some of the project's own checks are narrower than they should be, or raise false alarms. | `accuracy_open_968_*`, for 968 | [a last reading of changed checks](a-last-reading-of-changed-checks.md) |
-| 2112 | Three simulated tests of admission and backlogs fail at other seeds than their own, and the simulation's harness once crashed. | none yet | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
+| 2112 | Three simulated tests of admission and backlogs fail at other seeds than their own. | none yet | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |

@@ -25,7 +25,7 @@ using holdup::segment::Kind;
 using holdup::segment::Vitals;
 using holdup::wire::Dismissal;
 
-static_assert(HOLDUP_PROCESS_CPU_NS == holdup::segment::sign_number(&Vitals::process_cpu_ns));
+static_assert(HOLDUP_STUCK_NS == holdup::segment::sign_number(&Vitals::stuck_ns));
 static_assert(HOLDUP_NEXT_SEQ == holdup::segment::kNextSeq);
 
 constexpr std::size_t kErrorBytes = 512;

@@ -53,6 +53,7 @@ struct Vitals {
   Sign unanswered_ns;
   // The age of the oldest work that it has yet to finish or pass on, leaving out time in windows and timers.
   Sign held_ns;
+  Sign stuck_ns;      // the longest that one of its queries has gone without progress, whatever the others do
   std::string frame;  // where its code was, as `Class.method`; empty if unavailable
   Samples samples;    // they have a section of their own
   // So have these, which are its process's. One worker of the process has them, in the last slice of each window.
@@ -93,7 +94,8 @@ inline constexpr auto kSigns = std::to_array<SignField>({{"sampled_ns", &Vitals:
                                                          {"state_ns", &Vitals::state_ns},
                                                          {"unanswered_ns", &Vitals::unanswered_ns, true},
                                                          {"held_ns", &Vitals::held_ns, true},
-                                                         {"process_cpu_ns", &Vitals::process_cpu_ns}});
+                                                         {"process_cpu_ns", &Vitals::process_cpu_ns},
+                                                         {"stuck_ns", &Vitals::stuck_ns, true}});
 
 constexpr std::uint32_t sign_number(Sign Vitals::*member) {
   std::uint32_t number = 0;

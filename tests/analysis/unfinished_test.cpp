@@ -118,6 +118,18 @@ TEST(UnfinishedWork, AStuckPartitionIsAsLateAsItsOldestInput) {
   }
 }
 
+// Its writer ends, and its reader tells its backlog only as it reads.
+TEST(UnfinishedWork, APartitionThatIsHeldBackForGoodIsLateAndHidesItsInput) {
+  const Partitions job{
+      .marks = Partitions::Marks::latency, .buffered = 1, .write = Partitions::from(10, ms(5), kForEver, 2)};
+  Script script = job.script(30);
+  std::erase_if(script[6].vitals, [](const auto& told) { return told.first > 10 * kSecond; });
+  script.add(8, ms(10'100), Kind::end);
+  const std::vector<Json> all = reports(held_to("latency=2s,backlog=100", script, 30));
+  EXPECT_EQ(course(all, 0).substr(15), std::string(15, 'x'));
+  EXPECT_EQ(course(all, 1).substr(15), std::string(15, '?'));
+}
+
 TEST(UnfinishedWork, ASlowPartitionIsAsLateAsItsOldestInputWhereverThatWaits) {
   for (const std::size_t buffered : {1, 20, 1000}) {
     for (const Nanos write : {ms(150), ms(400)})
@@ -219,6 +231,27 @@ TEST(FinishedWork, AnIdlePartitionThatNothingWaitsForIsNoStall) {
   expect_no_stall(std::span(all).subspan(24));
 }
 
+// Every result tells that it is 5 ms late. From the fifth second a third worker is in one run.
+TEST(FinishedWork, ALongRunThatNoRecordWaitsForIsNoLatency) {
+  for (const bool puts_out : {false, true}) {
+    Script script(3);
+    for (Nanos now = ms(1); now < 30 * kSecond; now += ms(100)) {
+      script.run(0, now, "read", 10);
+      script.message(0, now + ms(1), 1, now + ms(2));
+      script.wait(0, now + ms(1), "read");
+      script.run(1, now + ms(2), "write", 10);
+      // It sends a heartbeat or a model now and then, or else has results of its own.
+      if (now > 5 * kSecond && puts_out) script.output(2, now, 1, ms(5));
+      if (now > 5 * kSecond && !puts_out && now % kSecond == ms(1)) script.message(2, now, 1, now + ms(3));
+      script.output(1, now + ms(5), 10, ms(5));
+      script.wait(1, now + ms(5), "write");
+    }
+    script.wait(2, 0, "fit");
+    script.run(2, 5 * kSecond, "fit");
+    EXPECT_EQ(course(reports(held_to("latency=2s", script, 30))), std::string(30, '.')) << puts_out;
+  }
+}
+
 TEST(FinishedWork, AStreamWithNoInputKeepsUpOnlyByItsOwnWord) {
   for (const bool tells : {true, false}) {
     const std::vector<Json> all = held(
@@ -285,6 +318,19 @@ TEST(UnfinishedWork, AStreamsLagCountsBesideItsBatches) {
   const std::vector<Json> dry = reports(jobs::as_elastic(held_to(objectives, graphs_of(batches, ms(900), 0), 40)));
   EXPECT_EQ(course(dry, 0).substr(2), std::string(38, '.'));
   EXPECT_EQ(course(dry, 2).substr(30), std::string(10, 'x'));
+}
+
+TEST(UnfinishedWork, AQueryThatHangsMakesNoProgressWhateverTheOthersPutOut) {
+  for (const bool hangs : {true, false}) {
+    Script script = graphs_of(std::vector(15, 10), ms(900), 0);
+    for (auto& [time, vitals] : script[0].vitals) {
+      if (time < ms(6000)) continue;
+      vitals.held_ns = time - ms(6000);
+      vitals.stuck_ns = hangs ? *vitals.held_ns : ms(300);
+    }
+    const std::vector<Json> all = reports(jobs::as_elastic(held_to("progress=5s", script, 28)));
+    EXPECT_EQ(course(all).substr(13), std::string(15, hangs ? 'x' : '.'));
+  }
 }
 
 TEST(UnfinishedWork, ARestAfterWorkThatKeepsFailingMeetsNothingAndIsNoAllClear) {

@@ -130,6 +130,20 @@ def test_a_query_that_a_later_one_has_overtaken_tells_its_age(shared_cluster: Cl
         spark.submit("overtaken", "local[2]", [ROOT / "tests/data/spark/overtaken.py"])
         next_report(shared_cluster, "overtaken", lambda _: True)
         wait_for_event(shared_cluster, "overtaken", lambda event: event.get("held_ns", 0) >= 5e9)
+        wait_for_event(shared_cluster, "overtaken", lambda event: event.get("stuck_ns", 0) >= 5e9)
+
+
+@pytest.mark.parametrize("version", [OLDER, NEWEST])
+def test_a_stream_that_hangs_as_it_asks_for_offsets_waits_for_its_source(
+    shared_cluster: Cluster, tmp_path: Path, version: str
+) -> None:
+    job, program = f"asking-{version}", [ROOT / "tests/data/spark/blocked_stream.py", tmp_path / "stream"]
+    with Spark(tmp_path, shared_cluster.environment, version) as spark:
+        spark.submit(job, "local[1]", program, {"spark.holdup.objectives": "progress=8s"})
+        next_report(shared_cluster, job, lambda _: True)
+        wait_for_event(shared_cluster, job, lambda event: event.get("stuck_ns", 0) >= 10e9)
+        waiting = next_report(shared_cluster, job, lambda report: "a stream's source" in report["verdict"]["text"])
+        assert waiting["objectives"][0]["met"] is False
 
 
 def test_an_idle_executor_has_events_while_its_driver_speaks(shared_cluster: Cluster, tmp_path: Path) -> None:

@@ -67,6 +67,7 @@ class Sign(enum.IntEnum):
     UNANSWERED_NS = 20
     HELD_NS = 21
     PROCESS_CPU_NS = 22
+    STUCK_NS = 23
 
 
 _RawCounters = c_uint64 * len(Counters._fields)

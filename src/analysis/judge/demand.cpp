@@ -144,6 +144,7 @@ std::map<std::string, std::int64_t> costs_of_turns(const Past& past) {
 // What is usual for its network does not depend on the work.
 Past begin_again(const Case& now) {
   Past next{.members = now.members, .arrears = now.arrears, .tcp = now.before.tcp, .suspects = now.before.suspects};
+  next.input_waits = now.before.input_waits;
   next.work.turn_costs = costs_of_turns(now.before);
   std::ranges::for_each(next.members, forget_pace);
   keep_machines_costs(now.before, next.members);

@@ -19,6 +19,7 @@
 #include "analysis/judge/suspects_past.hpp"
 #include "analysis/judge/tcp_past.hpp"
 #include "analysis/judge/work_past.hpp"
+#include "analysis/window/fetches.hpp"
 #include "analysis/window/members.hpp"
 
 namespace holdup::analysis {
@@ -437,6 +438,7 @@ struct Past {
   bool awaits_return = false;  // it has lost a worker, and no launch has begun all its workers since
   int longest_life = 0;        // in windows, between two of its `restarts`
   int since_rebirth = 0;       // of any worker, which need not have counted as a restart
+  InputWaits input_waits;
 
   MSGPACK_DEFINE(age, lessons, stopped, harmed, kept_up, retired, usual_step, path_step, unlisted_busy, unlisted_link,
                  broke, active, members, arrears, job, phase, stages, fillers, links, usual_delay, tracks, runners_up,
@@ -444,7 +446,7 @@ struct Past {
                  uploads, usual_crowding, retired, spells, since_spell, retired, recess, since_end, failed_for,
                  event_time, leftover, failed, work, stall, claims, unclaimed, harm, usual_workers, to_accept, elastic,
                  supply, passed, samples, waves, chores, deaths, lull, flow, tcp, planned, change_of_pace, suspects,
-                 awaits_return, longest_life, since_rebirth)
+                 awaits_return, longest_life, since_rebirth, input_waits)
 };
 
 // After a break, nothing that was going on still is.

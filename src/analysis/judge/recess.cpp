@@ -131,8 +131,8 @@ bool follow_recess(const Case& now, Recess& recess, Verdict& verdict) {
     recess.may_be_outage |= recess.halts && may_be_an_outage(now, *finding, recess);
     recess.may_be_outage &= std::ranges::none_of(recess.ops, [&](const std::string& own) { return now.is_rare(own); });
     // A stream's input does not wait for it.
-    const bool is_stream =
-        std::ranges::any_of(now.members, [](const Member& m) { return m.source && !m.receives && !m.entries.known; });
+    const auto feeds = [](const Member& m) { return m.source && !m.receives && !m.entries.known; };
+    const bool is_stream = now.totals.readers.telling > 0 || std::ranges::any_of(now.members, feeds);
     verdict.may_be_routine = recess.halts && !is_stream && !find_unserved(now) &&
                              recess.so_far <= longest_first(recess) && may_be_a_chore(now, verdict) &&
                              is_first_stop_in(*finding, recess, verdict);

@@ -247,8 +247,8 @@ Reading read_progress(const Scene& scene, std::int64_t records, LevelsPast& past
   }
   past.since_output = scene.has_outputs || rests || (scene.is_shed && past.unobserved > 0) ? 0 : past.since_output + 1;
   if (!moves && !scene.is_shed && scene.now.is_blind()) return {.note = Note::missing};
-  // No input gets through a stage that is stuck, whatever the job's other branches put out.
-  const Level stuck = level_of(scene.unfinished.stuck_for) / kOne * kOne,
+  // No input gets through a stage or a query that is stuck, whatever the job's other branches put out.
+  const Level stuck = level_of(std::max(scene.unfinished.stuck_for, scene.unfinished.told_stuck_for)) / kOne * kOne,
               least = std::max(past.since_progress * kOne, stuck);
   if (past.unobserved > 0)
     return {least, Note::unobserved, std::max((past.since_progress + past.unobserved) * kOne, stuck)};

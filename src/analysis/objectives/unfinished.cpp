@@ -146,6 +146,9 @@ class Stocktaking {
     const bool sends_uncounted = taken == 0 && member.usual_records == 0 && worker.total(&WorkerSummary::sent) > 0;
     found_.input_waits |= backlog > 0 && !is_only_markers;
     found_.hides_input |= sends_uncounted && worker.least_backlog > 0 && has_no_rest(worker);
+    // A source that is stuck with a record tells nothing of the input that has come since.
+    found_.hides_input |=
+        !member.receives && !is_watched(worker) && std::max(time_in_hand(id), time_held_back(id)) >= now_.overdue();
     if (worker.least_backlog == 0 || is_only_markers || sends_uncounted) {
       line = {backlog, false};
     } else if (taken > 0 && levels_.since_begun <= kLeastPast && !member.receives) {
@@ -214,30 +217,48 @@ class Stocktaking {
     return std::min(past_.in_flight.age(), std::max<Nanos>(past_.age + kWindowLength - oldest_input_, 0));
   }
 
+  // It takes no records, and only feeds results which tell their own latency.
+  bool is_aside(WorkerId id) const {
+    const Member& member = now_.members[id];
+    return levels_.tells_latency && !member.receives && !member.outputs.known && member.usual_records == 0 &&
+           seen_.workers[id].last().records == 0;
+  }
+
   // A source's fetch, a filler and planned work hold no record. Nor does a run that is older than all progress, which
-  // serves the job for as long as that lasts, or one that only feeds results which tell their own latency. A run that
-  // goes on putting out has let go of what it held.
+  // serves the job for as long as that lasts. A run that goes on putting out has let go of what it held.
   Nanos time_in_hand(WorkerId id) const {
     const WorkerFacts& worker = seen_.workers[id];
     const Nanos running = seen_.running_for(worker);
     if (running < kLeastAge || !now_.members[id].is_whole() || !leads_to_results(id)) return 0;
     const OpId op = worker.last().op;
     const Member& member = now_.members[id];
-    const bool is_aside = levels_.tells_latency && !member.receives && !member.outputs.known &&
-                          member.usual_records == 0 && worker.last().records == 0;
     const bool lets_go = worker.total(&WorkerSummary::outputs) > 0 && running > kWindowLength;
-    const bool holds_none = is_aside || lets_go || (is_outside(op) && !member.receives) ||
+    const bool holds_none = is_aside(id) || lets_go ||
+                            (!member.receives && now_.before.input_waits.is_fetch(worker, seen_.ops[op])) ||
                             now_.fillers.contains(seen_.ops[op]) ||
                             running > (levels_.since_begun + 1) * kWindowLength || in_planned_work_.contains(id);
     return holds_none ? 0 : running;
   }
 
+  // A worker that another holds back cannot pass on what it has. An engine that watches its workers tells that itself.
+  Nanos time_held_back(WorkerId id) const {
+    const WorkerFacts& worker = seen_.workers[id];
+    const WorkerSummary& last = worker.last();
+    const bool is_held_back = last.activity == segment::Activity::wait_on && !last.expected.is_told() &&
+                              !is_watched(worker) && !now_.totals.in_lock_step && !has_driver_;
+    const Nanos waiting = is_held_back ? seen_.waiting_for(worker) : 0;
+    const bool counts = waiting >= kLeastAge && waiting <= (levels_.since_begun + 1) * kWindowLength &&
+                        now_.members[id].is_whole() && leads_to_results(id) && !is_aside(id);
+    return counts ? waiting : 0;
+  }
+
   void add_age(WorkerId id, Nanos waited) {
     const WorkerFacts& worker = seen_.workers[id];
     const segment::Vitals& vitals = worker.vitals;
+    waited = std::max(waited, time_held_back(id));
     const Nanos in_hand = time_in_hand(id), held = vitals.held_ns.value_or(0);
     const bool is_driver = has_driver_ && vitals.backlog;
-
+    found_.told_stuck_for = std::max(found_.told_stuck_for, vitals.stuck_ns.value_or(0));
     if (is_driver && vitals.held_ns) found_.lag = std::max(found_.lag, held);
     const Nanos replies = std::max(vitals.reply_ns.value_or(0), vitals.unanswered_ns.value_or(0));
     const Nanos age =

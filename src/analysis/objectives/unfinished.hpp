@@ -14,6 +14,7 @@ struct Unfinished {
   Nanos age = 0;             // of the oldest, from its input
   Nanos last_age = 0;        // the same, a window ago
   Nanos stuck_for = 0;       // the longest that all workers of one stage have been in overdue runs
+  Nanos told_stuck_for = 0;  // the longest that a worker says one of its queries has made no progress
   WindowId stood_for = 0;    // the windows for which the oldest has been the same
   bool input_waits = false;  // in a backlog that is told
   bool hides_input = false;  // a source has no time to spare, and nothing shows how long its input has waited

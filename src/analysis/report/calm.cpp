@@ -136,7 +136,7 @@ Words describe_doubt(const Case& now, const Doubt& doubt) {
     case Doubt::Kind::unserved:
       return {fmt::format("{} has tasks to give out, and has waited {} for {}. That may only be slow to start.",
                           capitalised_worker(now, doubt.worker), duration(doubt.value), split_op(doubt.op).system),
-              "Check that the job can get the machines that it asks for."};
+              "Check that the job can reach what it waits for, and get the machines that it asks for."};
     case Doubt::Kind::held:
       return {fmt::format("{} is kept from running for {} of the time, which is more than elsewhere. It is too soon to "
                           "say whether that slows the job.",

@@ -64,6 +64,7 @@ Past after_rescale(Past past, bool more) {
             .lost = past.lost,
             .failure = past.failure};
   next.usual_workers = past.usual_workers;
+  next.input_waits = std::move(past.input_waits);
   next.work.replies = std::move(past.work.replies);
   for (auto& [op, replies] : next.work.replies) {
     replies.askers.clear();
@@ -133,7 +134,8 @@ Past after_acceptance(Past past) {
           .waves = past.waves,
           .flow{.yields = std::move(past.flow.yields),
                 .backlog = past.flow.backlog,
-                .event_time_ms = past.flow.event_time_ms}};
+                .event_time_ms = past.flow.event_time_ms},
+          .input_waits = std::move(past.input_waits)};
 }
 
 // A stage that had become slow is held to the cost that it was compared with.

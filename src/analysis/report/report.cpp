@@ -88,7 +88,9 @@ std::string compose(const Observation& seen, const Precedent& precedent, Verdict
 // failures, such as a lack of memory, must not decide what a report says.
 std::string write_report(const Observation& observed, std::string_view previous) {
   Precedent precedent = read_precedent(previous, observed.spec, observed.numbering);
-  std::optional<Observation> amended = with_fetches_as_input(observed, precedent.past.usual_read);
+  Past& past = precedent.past;
+  past.input_waits.learn(observed, past.usual_read);
+  std::optional<Observation> amended = with_fetches_as_input(observed, past.input_waits, past.usual_read);
   if (precedent.numbering != observed.numbering)
     amended = widened(std::move(amended).value_or(observed), precedent.numbering);
   const Observation& seen = amended ? *amended : observed;

@@ -24,5 +24,6 @@ public enum Sign {
   STATE_NS,
   UNANSWERED_NS,
   HELD_NS,
-  PROCESS_CPU_NS
+  PROCESS_CPU_NS,
+  STUCK_NS
 }

@@ -110,7 +110,7 @@ public final class Vitals {
     if (replies.unansweredNs() > 0) {
       tell(Sign.UNANSWERED_NS, replies.unansweredNs());
     }
-    outboxes.stream().mapToLong(Outbox::heldNs).max().ifPresent(heldNs -> tell(Sign.HELD_NS, heldNs));
+    tell(Sign.HELD_NS, outboxes.stream().mapToLong(Outbox::heldNs).max().orElse(0));
     uploads.values().stream().min(Long::compare).ifPresent(since -> tell(Sign.UPLOAD_NS, System.nanoTime() - since));
   }
 

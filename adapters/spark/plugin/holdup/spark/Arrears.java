@@ -1,9 +1,13 @@
 package holdup.spark;
 
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * The work that an application owes, though its tasks and its latest output may not show it: its streams' input,
@@ -22,7 +26,7 @@ final class Arrears {
   private long failedAtMs;
   private long failingSinceMs = NEVER;
   private long newestDoneMs;
-  private long overtakenSinceMs = NEVER;
+  private List<Action> overtaken = List.of();
 
   synchronized void succeeded(Action action) {
     failures = 0;
@@ -43,15 +47,32 @@ final class Arrears {
     return goesOn ? "The application's last " + failures + " actions have all failed." : null;
   }
 
-  /** When each of the queries began that are still running. */
-  synchronized void underWay(LongStream begunMs) {
-    overtakenSinceMs = begunMs.filter(ms -> ms < newestDoneMs).min().orElse(NEVER);
+  /** The actions of the queries that are still running. */
+  synchronized void underWay(Stream<Action> actions) {
+    overtaken = actions.filter(action -> action.beganMs < newestDoneMs).collect(Collectors.toList());
   }
 
   /** The age of the oldest. There is none if nothing is owed and no stream is alive. */
   synchronized OptionalLong ms(long nowMs) {
-    final LongStream since = LongStream.of(overtakenSinceMs, failures < LEAST_FAILURES ? NEVER : failingSinceMs);
-    return LongStream.concat(since.filter(ms -> ms != NEVER).map(ms -> Math.max(0, nowMs - ms)),
+    final LongStream since = LongStream.concat(overtaken.stream().mapToLong(action -> action.beganMs),
+        failures < LEAST_FAILURES ? LongStream.empty() : LongStream.of(failingSinceMs));
+    return LongStream.concat(since.map(ms -> Math.max(0, nowMs - ms)),
         lags.values().stream().mapToLong(lag -> lag.ms(nowMs))).max();
+  }
+
+  /** The longest that a stream has gone without a batch's end, or an overtaken query without a task's. */
+  synchronized long stuckMs(long nowMs) {
+    return LongStream.concat(overtaken.stream().mapToLong(action -> nowMs - action.movedMs),
+        lags.values().stream().mapToLong(lag -> lag.stuckMs(nowMs))).max().orElse(0);
+  }
+
+  /** An outside system that keeps a stream from its next batch, or null. */
+  String findAwaitedSystem(long nowMs) {
+    if (lags.isEmpty()) {
+      return null;
+    }
+    Triggers.look(lags, nowMs);
+    return lags.values().stream().map(lag -> lag.preparation.overdueSystem()).filter(Objects::nonNull).sorted()
+        .findFirst().orElse(null);
   }
 }

@@ -44,9 +44,7 @@ final class DriverSampler implements Guard.Sampler {
     if (endsSlice) {
       queue.checkForGap();
       executors.keepInContact();
-      job.vital(Numbers.DRIVER, Sign.BACKLOG, timeline.backlog());
-      timeline.arrears.ms(System.currentTimeMillis())
-          .ifPresent(ms -> job.vital(Numbers.DRIVER, Sign.HELD_NS, ms * 1_000_000));
+      tellWork(System.currentTimeMillis());
     } else if (!timeline.isWorking()) {
       return;
     }
@@ -70,6 +68,17 @@ final class DriverSampler implements Guard.Sampler {
   public void close() throws IOException {
     working.close();
     compilers.close();
+  }
+
+  private void tellWork(long nowMs) {
+    final Arrears arrears = timeline.arrears;
+    timeline.streamAwaits(arrears.findAwaitedSystem(nowMs), nowMs);
+    job.vital(Numbers.DRIVER, Sign.BACKLOG, timeline.backlog());
+    arrears.ms(nowMs).ifPresent(ms -> job.vital(Numbers.DRIVER, Sign.HELD_NS, ms * 1_000_000));
+    final long stuckMs = arrears.stuckMs(nowMs);
+    if (stuckMs > 0) {
+      job.vital(Numbers.DRIVER, Sign.STUCK_NS, stuckMs * 1_000_000);
+    }
   }
 
   // Python has started the JVM, or under spark-submit the JVM has started Python.

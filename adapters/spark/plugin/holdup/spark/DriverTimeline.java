@@ -9,20 +9,22 @@ import java.util.HashSet;
 import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.apache.spark.scheduler.TaskInfo;
 
 /**
  * The driver's many threads as one worker. It sends each task to an executor and receives its result. It waits while a
  * task of a running stage is out. Otherwise it works, unless its threads are quiet: then it waits for an executor if a
- * stage wants one, or for its user or its trigger if no job or query is under way.
+ * stage wants one. If no job or query is under way, it waits for a system that a stream is overdue to hear from, or else
+ * for its user or its trigger.
  *
  * <p>Spark tells of events a little late, each with the millisecond at which it happened. An executor's next task is
  * launched before the last one's result has been read, so a launch onto a full executor is held back until that result
  * can be recorded first. Otherwise the critical path would go on through whichever executor had answered before.
  */
 final class DriverTimeline {
-  private enum State { AWAITS_TASKS, AWAITS_EXECUTOR, IDLE, SCHEDULES, RUNS_PROGRAM }
+  private enum State { AWAITS_TASKS, AWAITS_EXECUTOR, AWAITS_SYSTEM, IDLE, SCHEDULES, RUNS_PROGRAM }
 
   private static final int[] STOP_SIGNALS = {1, 2, 15};
   private static final long MOST_HELD_MS = 20;
@@ -30,6 +32,7 @@ final class DriverTimeline {
   private static final long LAUNCHED_WITHIN_MS = 200;
 
   final Arrears arrears = new Arrears();
+  private final Session session;
   private final Worker worker;
   private final int scheduling;
   private final int program;
@@ -41,12 +44,14 @@ final class DriverTimeline {
   private final List<TaskInfo> held = new LinkedList<>();
   private final Set<Integer> jobs = new HashSet<>();
   private int queries;
+  private String awaitedSystem;
   private boolean quiet;
   private boolean lastTaskThrew;
   private long lastEventMs;
   private State state = State.IDLE;
 
   DriverTimeline(Session session) {
+    this.session = session;
     worker = session.open(Numbers.DRIVER, "driver");
     scheduling = session.op("driver: scheduling");
     program = session.op("driver: program");
@@ -79,6 +84,14 @@ final class DriverTimeline {
   synchronized void queries(long ms, int underWay) {
     queries = underWay;
     wake(ms);
+  }
+
+  /** `system` is null if no stream is overdue to hear from one. */
+  synchronized void streamAwaits(String system, long ms) {
+    if (!Objects.equals(system, awaitedSystem)) {
+      awaitedSystem = system;
+      settle(ms);
+    }
   }
 
   synchronized void job(int id, long ms, boolean begins) {
@@ -137,7 +150,8 @@ final class DriverTimeline {
 
   /** The unfinished tasks. By this an application that has nothing to do is told from one that is starved. */
   synchronized long backlog() {
-    return Math.max(jobs.size() + queries > 0 ? 1 : 0, stages.values().stream().mapToLong(left -> left).sum());
+    final boolean hasWork = jobs.size() + queries > 0 || awaitedSystem != null;
+    return Math.max(hasWork ? 1 : 0, stages.values().stream().mapToLong(left -> left).sum());
   }
 
   /** The result that a launch is held for may be a large one, which takes long to fetch. */
@@ -216,6 +230,8 @@ final class DriverTimeline {
       at(ms).run(due == State.SCHEDULES ? scheduling : program);
     } else if (due == State.AWAITS_EXECUTOR) {
       at(ms).waitFor(scheduling, freeExecutor);
+    } else if (due == State.AWAITS_SYSTEM) {
+      at(ms).waitFor(scheduling, session.op(awaitedSystem));
     } else {
       at(ms).idle(scheduling);
     }
@@ -228,7 +244,10 @@ final class DriverTimeline {
     if (!jobs.isEmpty() || !stages.isEmpty()) {
       return quiet && !stages.isEmpty() ? State.AWAITS_EXECUTOR : State.SCHEDULES;
     }
-    return quiet && queries == 0 ? State.IDLE : State.RUNS_PROGRAM;
+    if (!quiet || queries > 0) {
+      return State.RUNS_PROGRAM;
+    }
+    return awaitedSystem == null ? State.IDLE : State.AWAITS_SYSTEM;
   }
 
   private Timeline at(long ms) {

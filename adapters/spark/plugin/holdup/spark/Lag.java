@@ -21,6 +21,7 @@ final class Lag {
     Offsets latest;
   }
 
+  final Preparation preparation = new Preparation();
   private final List<Sighting> unread = new ArrayList<>();
   private long filesLeftSinceMs = NEVER;
   private long oldestFileMs = NEVER;
@@ -74,7 +75,12 @@ final class Lag {
   /** That of the last batch stands while input was left waiting, until the query is seen to have none. */
   synchronized long ms(long nowMs) {
     final long standingMs = waitedMs == 0 || (!runs && hasLapsed(nowMs)) ? 0 : waitedMs + tookMs;
-    return Math.max(standingMs, runs ? waitedMs + nowMs - begunMs : 0);
+    return Math.max(standingMs, runs ? waitedMs + nowMs - begunMs : preparation.overdueMs());
+  }
+
+  /** For how long the query has been at a batch, or overdue to begin one. */
+  synchronized long stuckMs(long nowMs) {
+    return runs ? Math.max(0, nowMs - begunMs) : preparation.overdueMs();
   }
 
   private boolean hasLapsed(long ms) {

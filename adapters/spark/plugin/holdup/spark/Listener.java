@@ -123,6 +123,7 @@ final class Listener extends SparkListener {
       }
       if (action != null && task.reason() instanceof Success$) {
         action.ranTasks = true;
+        action.movedMs = task.taskInfo().finishTime();
         action.records += task.taskMetrics() == null ? 0 : task.taskMetrics().inputMetrics().recordsRead();
       }
       // A task is resubmitted long after it has ended, when its output is lost.
@@ -183,6 +184,6 @@ final class Listener extends SparkListener {
   }
 
   private void noteQueries() {
-    timeline.arrears.underWay(queries.values().stream().mapToLong(query -> query.action.beganMs));
+    timeline.arrears.underWay(queries.values().stream().map(query -> query.action));
   }
 }
