@@ -128,6 +128,8 @@ TEST(UnfinishedWork, APartitionThatIsHeldBackForGoodIsLateAndHidesItsInput) {
   const std::vector<Json> all = reports(held_to("latency=2s,backlog=100", script, 30));
   EXPECT_EQ(course(all, 0).substr(15), std::string(15, 'x'));
   EXPECT_EQ(course(all, 1).substr(15), std::string(15, '?'));
+  const Json& verdict = all.back()["verdict"];
+  EXPECT_TRUE(verdict["kind"] == "stalled" && verdict["worker"] == 8 && verdict["confirmed"] == true) << verdict;
 }
 
 TEST(UnfinishedWork, ASlowPartitionIsAsLateAsItsOldestInputWhereverThatWaits) {

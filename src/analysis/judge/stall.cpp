@@ -185,7 +185,8 @@ class Stall : WaitGraph {
     for (const WorkerId id : workers_) {
       const std::optional<WorkerId> on = blocker(id);
       const bool is_gone = on && (now_.members[*on].life == Life::ended || is_stranger(seen_, *on, now_.members[*on]));
-      if (is_gone && halted(id) && waiting(id) >= now_.overdue())
+      // A crew whose last marker of outputs has ended has none that could be overdue.
+      if (is_gone && waiting(id) >= times(now_.overdue(), halted(id) ? kOne : kOverdue))
         return {root_of_waits(Trouble::stalled, static_cast<int>(*on), kNobody, waiting(id))};
     }
     return {};
