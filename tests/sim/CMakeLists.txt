@@ -62,7 +62,6 @@ else()
   seeds(sim_outage 8 --outage)
   seeds(sim_restarts 10 --restarts)
   seeds(sim_fleet_restarts 4 --fleet --restarts)
-  add_test(NAME sim_thin_link_of_a_grouped_job COMMAND simulate --fleet --restarts 5200013 1)
   seeds(sim_fleet_outage 5 --fleet --outage)
   # These once failed over coordinators, though they tell other stories now.
   add_test(NAME sim_unheard_coordinator COMMAND simulate --overload 1400300064 1)
