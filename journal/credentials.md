@@ -74,7 +74,7 @@ A trial that cannot be held refuses nothing: a certificate that expires for want
 
 ### The order of restarts
 
-A member used to restart after 30 s whether or not it could be spared. That was for an authority replaced in one step, where the first to restart is shut out by the others. Removing the rule alone would have left that cluster short of a member for good. Now the members tell each other what their etcd trusts and shows, and make the overlap themselves: both authorities, then the new certificate, then the new authority alone. The 30 s remain for one case, in which a restart is known to help: another member shows a certificate that only the new authorities cover, as when it was down through a rotation.
+A member used to restart after 30 s whether or not it could be spared. That was for an authority replaced in one step, where the first to restart is shut out by the others. Removing the rule alone would have left that cluster short of a member for good. Now the members tell each other what their etcd trusts and shows, and make the overlap themselves: both authorities, then the new certificate, then the new authority alone. A wait with a limit remains for one case, in which a restart is known to help: another member shows a certificate that only the new authorities cover, as when it was down through a rotation.
 
 ## A job that distrusts the peers
 

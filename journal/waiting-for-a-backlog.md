@@ -11,7 +11,7 @@
 | Follow each source's own lag | A Put names only one of its process's sources, and each holder sees a different part. |
 | **A window's grace begins when the backlog's delivery reaches it** | Chosen. Windows behind that point are sealed as usual, so reports flow. |
 
-A segment moves that point only if it is over 3 s late, and no later than the outage explains. What an outage explains begins as its length, and falls by a second in every ten. So a source must gain, and the wait ends within ten times the outage. A restarted holder cannot know the outage's length, and takes the age of the job's first unsealed window, up to five minutes.
+A segment moves that point only if it is over 3 s late, and no later than the outage explains. At first that began as the outage's length, and fell by a second in every ten. It is now [twice that length](#links-that-are-over-half-full), and the wait still ends within ten times the outage. A restarted holder cannot know the outage's length, and takes the age of the job's first unsealed window, up to five minutes.
 
 ## The library's queue
 
@@ -31,9 +31,25 @@ It also changed the story of `Backlog.ASegmentIsNotSentAgainAndAgainToPeersThatA
 
 A 0.6.0 library has no such limit. It gains from the deadline, but can still collapse on a link that is over half full.
 
-## Still open
+## Links that are over half full
 
-On a link that was 69% full, windows had all their segments and still listed their workers as silent (`simulate --fleet --restarts` 8800021, 8800031, 8800042 and then 4). Their watermarks queued behind later segments, and only segments began a window's grace again. A late watermark now does so too. No search of fresh seeds has been made since, so the bug stays listed.
+On a link that was 69% full, windows had all their segments and still listed their workers as silent (`simulate --fleet --restarts` 8800021, 8800031, 8800042 and then 4). Their watermarks queued behind later segments, and only segments began a window's grace again. A late watermark now does so too.
+
+A search of fresh seeds then failed at none of 120 with `--restarts`, and at one of 50 with `--fleet` as well (5200013). Real processes passed at 70% and lost 29 windows at 80%. There were two causes.
+
+**The library took its link for quick.** It lifts its limit while the median peer's Puts are quick. A small job begins on all six peers and is then given three, and the other three kept their times of 2 ms for good. So the job had 100 slices in flight, in Puts of 4 to 5 s that timed out. Only peers that took a Put in the last 10 s now count. With that alone the seed passed, as did 45 fleets with all links 60 to 70% full, and 45 clusters with links 75 to 85% full.
+
+**A source had to gain from the start.** Four real processes shared one link, which carried 1.25 times their need throughout. TCP shared it out unevenly: after a minute they were 34, 27, 5 and 38 s behind, from an outage of 30 s. The job gained as it should, and its slowest process lost its excuse. The simulation gives each source a link of its own, so it could not show this.
+
+| option | why not, or why |
+|---|---|
+| A source that is far ahead of the job's first open window yields | It would even the shares out, and also slow every quick recovery. Not built. |
+| No limit on the lag, for ten times the outage | A source with half of the link that it needs would make reports six times the outage late. |
+| **A lag of up to twice the outage, for ten times the outage** | Chosen. The wait still ends when it did. |
+
+With both, an outage of 25 s cost nothing on links that were 80% and 85% full, in one run each. The tests are `Directory.PeersThatNoLongerTakePuts*` and `ThinLink.ASourceThatFirstLosesGround*`.
+
+It costs lateness: beside a source that never gains, reports can be twice the outage late, where they were once. A link with under a tenth to spare still loses events, as its backlog outlasts the wait.
 
 ## Early answers
 

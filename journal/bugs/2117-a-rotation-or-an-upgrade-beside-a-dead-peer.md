@@ -8,11 +8,13 @@
 
 **Cause.** A member showed its new certificate if any other refused its old one. The newcomer did, so both survivors showed certificates that their own etcd did not yet trust, and the first to restart was refused by the second.
 
-**Fix.** A member keeps its old certificate while any other takes that and not the new one. That one rule replaces two. No report was then over 6 s late, which is what the job's last one takes, and the member was back after 36 s, where it had taken 44 to 50 s.
+**Fix.** A member keeps its old certificate while any other takes that and not the new one. That one rule replaces two. By itself it left no report over 6 s late, which is what the job's last one takes, and the member was back after 36 s, where it had taken 44 to 50 s.
+
+A replacement's `admin remove` still failed, as the survivors waited 30 s for a turn to restart. With under five members no turn can come while one is shut out, so they now wait 3 s. The member was then back after 5 s, and the replacement took 8 s and left the cluster Healthy. The latest report took 7 s. Each was run once.
 
 Of three members, a survivor must still restart its etcd while the third cannot vote, as etcd reads its authorities only at its start. That stops the ledger for a moment.
 
-**Test.** `RenewalSteps.AMemberThatMissedARotationDoesNotPartTheOthers`. The old test had asserted the bug.
+**Tests.** `RenewalSteps.AMemberThatMissedARotationDoesNotPartTheOthers` and `Renewals.AMemberWaitsLongForItsTurn*`. The old test had asserted the bug.
 
 ## The upgrade
 

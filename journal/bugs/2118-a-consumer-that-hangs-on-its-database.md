@@ -23,10 +23,10 @@ Flink does both: it waits plainly with no input, and for the topic while `pendin
 ## What real processes then showed
 
 - The lone consumer paged only after 92 s, if the call that hung was its first. A first stop in a new operator may be a chore, except in a stream, and a stream was known only by a source that sends. A reader that tells a backlog now counts too. It pages after 62 s, or 22 s with `for=20s`.
-- One sink of three ended, and its lane stayed blocked for good, with `latency` met at 2.5 ms. That is a form of 1804, which the tester had left as a lead. A worker that is held back now counts its wait as the age of what it holds, and a source that is stuck so makes `backlog` unseen.
+- One sink of three ended, and its lane stayed blocked for good, with `latency` met at 2.5 ms. That is a form of 1804, which the tester had left as a lead. A worker that is held back now counts its wait as the age of what it holds, and a source that is stuck so makes `backlog` unseen. With only `progress` it still did not page, as the judge named a worker that has ended only if its crew's outputs were overdue, and that crew had no marker left. A long wait on such a worker is now a stall by itself.
 
-Of 26 further cases on real processes, all 16 hangs page, and none of the 10 pauses of input does.
+Of 26 further cases on real processes, all 18 hangs page, and none of the 8 pauses of input does.
 
 **Tests.** `InputWaits.*` and `UnfinishedWork.APartitionThatIsHeldBackForGood*`.
 
-**What is left.** A source that never uses `wait`, and whose calls to its database are longer than its waits for its broker, has the two mixed up. That is 2200. With only a `progress` objective, one blocked lane of three does not page, as the others' outputs meet it and no worker is confirmed as stuck. That is 2201.
+**What is left.** A source that never uses `wait`, and whose calls to its database are longer than its waits for its broker, has the two mixed up. That is 2200.

@@ -38,6 +38,11 @@ RenewalStep next_step(const wire::Secrets& given, const Trust& own, const std::v
   return step;
 }
 
+Nanos longest_wait_for_a_turn(std::size_t members) {
+  const std::size_t quorum = members / 2 + 1;
+  return members >= quorum + 2 ? 30 * kSecond : 3 * kSecond;
+}
+
 Renewal::Renewal(wire::Address self, std::optional<wire::Credentials> credentials, std::shared_ptr<MemberSecrets> files,
                  std::function<std::vector<wire::Address>()> members, std::function<bool()> votes, wire::Loop& loop,
                  wire::Network& network, wire::Router& router)

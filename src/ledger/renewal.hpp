@@ -23,6 +23,10 @@ struct RenewalStep {
 // For a member that has `own`, and whose peer has `given`, which are `rewritten`.
 RenewalStep next_step(const wire::Secrets& given, const Trust& own, const std::vector<Trust>& others);
 
+// How long a member that shuts another out waits for a turn to restart, in a ledger of so many. Where two cannot be
+// spared at once, no turn will come.
+Nanos longest_wait_for_a_turn(std::size_t members);
+
 // Belongs to the loop's thread. It does nothing without credentials.
 class Renewal {
  public:

@@ -392,10 +392,10 @@ wire::Task<> Supervisor::launch(Stage stage, std::vector<wire::Address> members,
 // A restart in place is safe, as this life of the peer has written the disk. It waits until all the others vote, unless
 // one of them cannot because this member distrusts it.
 wire::Task<> Supervisor::restart_for_authorities() {
-  constexpr Nanos kLongestWait = 30 * kSecond;
+  const Nanos longest_wait = longest_wait_for_a_turn(roster().members.size());
   shutting_out_since_ = renewal_.lets_one_in() ? shutting_out_since_.value_or(loop_.now()) : std::optional<Nanos>();
   if (!renewal_.others_vote() && !shutting_out_since_) co_return;
-  const bool is_overdue = shutting_out_since_ && loop_.now() - *shutting_out_since_ >= kLongestWait;
+  const bool is_overdue = shutting_out_since_ && loop_.now() - *shutting_out_since_ >= longest_wait;
   if (!is_overdue && !co_await may_rest()) co_return;
   if (!renewal_.needs_restart() || (!renewal_.others_vote() && !shutting_out_since_)) {
     resting_until_ = 0;

@@ -45,6 +45,11 @@ TEST_F(RenewalSteps, AMemberThatMissedARotationDoesNotPartTheOthers) {
   EXPECT_TRUE(next_step(fresh, before, {after, after}).shows_new);
 }
 
+TEST(Renewals, AMemberWaitsLongForItsTurnOnlyWhereOneCanCome) {
+  for (const std::size_t members : {3, 4}) EXPECT_LT(longest_wait_for_a_turn(members), 5 * kSecond);
+  for (const std::size_t members : {5, 7}) EXPECT_GE(longest_wait_for_a_turn(members), 30 * kSecond);
+}
+
 TEST(Renewals, AMemberWithNoCredentialsNeverWarnsOfEarlierOnes) {
   sim::World world(1);
   sim::Fabric fabric(world);
