@@ -4,11 +4,6 @@ Two testers, both models, tried other forms of the bugs that had just been fixed
 
 [2113](2113-a-failed-job-read-as-stopped.md), [2114](2114-killed-between-tasks-and-unnamed-queries.md), [2115](2115-a-coordinator-that-was-only-cut-off.md) and [2116](2116-2094-a-bad-label-and-the-witness.md) have since been fixed.
 
-## Open
-
-| bug | cause | script |
-|---|---|---|
-
 ## Changed
 
 Each script has passed once since. [2117](2117-a-rotation-or-an-upgrade-beside-a-dead-peer.md) and [2118](2118-a-consumer-that-hangs-on-its-database.md) have files of their own. The gate has `FinishedWork.ALongRunThatNoRecordWaitsFor*` for 2119, and `Renewals.AMemberWithNoCredentials*` for 2121.

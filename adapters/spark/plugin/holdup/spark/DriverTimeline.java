@@ -16,8 +16,8 @@ import org.apache.spark.scheduler.TaskInfo;
 /**
  * The driver's many threads as one worker. It sends each task to an executor and receives its result. It waits while a
  * task of a running stage is out. Otherwise it works, unless its threads are quiet: then it waits for an executor if a
- * stage wants one. If no job or query is under way, it waits for a system that a stream is overdue to hear from, or else
- * for its user or its trigger.
+ * stage wants one. If no job or query is under way, it waits for a system that a stream is overdue to hear from, or
+ * else for its user or its trigger.
  *
  * <p>Spark tells of events a little late, each with the millisecond at which it happened. An executor's next task is
  * launched before the last one's result has been read, so a launch onto a full executor is held back until that result
