@@ -7,7 +7,6 @@
 | 1864 | A light Flink job's input pauses, or its sink is slow, and a round trip of 6 ms is a confirmed `slow_link`. Three recordings still have 7, 11 and 26 such confirmed seconds. | Not traced. The fixes of 1430 and 1500 do not cover it. | |
 | 1431 | After a quota of 75 s, a Flink job works off its backlog. In 20 of 21 seconds it has a finding, which says that the backlog grows. | The figures are those of the fault. [A fix](../measures-after-first-contact.md) mended other recordings, and not this one. | |
 | 1866 | Steps of 1.1 s become 1.4 times as long, and reports give 100% of the usual throughput. | `judge/measures/throughput.cpp` takes an output within one usual step for a recovery. | Judge a recovery by the time between outputs. |
-| 1865 | Rank 0 stalls for 5 s every 20 steps, and a quarter of the reports are all-clears. On 400 machines, all-clears also stood beside three times the usual latency. | The same rule lifts the figure that `lacks_throughput` reads. | While a fault recurs, measure over its period. |
 | 1866 | A branch of 120 records a second falls behind beside one of 15,000, and the job is said to do 6,100. | `judge/measures/flow.cpp` scales the slowest stage up to all the input. It also takes only the first eight stages, by name. | Measure each branch against its own sources, and add them up. |
 | 1872 | A stage of 1,500 workers needs as many again, and is advised 256. | `report/verdict_json.cpp` counts the instances that `keep_oddest` has left. | Use the stage's count in the whole job. |
 | 1871 | Half of 2,560 workers have always had rarer input, and draw confirmed findings. | `lend_habits` (`focus/roll.cpp`) gives them a busy worker's rhythm. | Mark borrowed habits, and never take them for evidence of a halt. |

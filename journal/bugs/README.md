@@ -31,7 +31,6 @@ An expected failure passes while its bug shows, and fails once the bug is fixed.
 | 2082 | A restarted process is `silent` while its job's cell is cut off from the cells whose addresses it has. | none yet | [1844](1844-1845-2080-2083-cells-and-names.md) |
 | 2085 | After a restore, an elastic job whose roster is over 256 KiB lists one worker needlessly. | none yet | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
 | | **A wrong all-clear** | | |
-| 1865 | There are all-clears between the stalls of one fault, and beside a latency of three times the usual. | `test_there_is_no_all_clear_between_the_stalls_*` | [1864](1864-1872-wrong-answers-and-figures.md) |
 | 960, 963 | A small rise in latency, or one that the job does not measure, is no finding. | `accuracy_open_960_*`, `accuracy_open_963_*` | [all clears and doubts](../all-clears-and-doubts.md) |
 | 344, 1691 | A fetch that slows by under a third can go unseen if its source tells no backlog or timestamps. So can any at a small source, while another reader is held back. | `NoBacklog.NorIsOneThatLosesAnEighth`; none yet for 1691 | [all clears and doubts](../all-clears-and-doubts.md) |
 | 1452 | A slow step can have an all-clear until it is overdue. | `OpenAnswers.TheFirstSecondsOfASlowStep*` | [measures after first contact](../measures-after-first-contact.md) |

@@ -32,7 +32,6 @@ def test_slowed_training_does_not_have_its_usual_throughput(step: float) -> None
     assert max(report["health"]["throughput"] for report in training(100, step, slowness=1.4)[50:95]) < 0.95
 
 
-@open_bug(1865)
 def test_there_is_no_all_clear_between_the_stalls_of_one_fault() -> None:
     assert "none" not in [report["verdict"]["kind"] for report in training(125, 0.25, log_every=20)[67:120]]
 

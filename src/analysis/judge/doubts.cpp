@@ -36,6 +36,14 @@ std::optional<Doubt> doubt_of_turn(const Case& now, const Past& next) {
   return std::nullopt;
 }
 
+// A fault that keeps coming back is over only once it has stayed away for longer than it last did.
+std::optional<Doubt> doubt_of_calm(const Incident& incident) {
+  if (incident.standing || incident.relapses < kSpells || incident.calm == 0 ||
+      incident.calm > times(incident.last_calm, kGross) + 1)
+    return std::nullopt;
+  return Doubt{Doubt::Kind::recurs, incident.last_calm * kWindowLength};
+}
+
 }  // namespace
 
 std::vector<WorkerId> find_lost_pipelines(const Case& now) {
@@ -90,6 +98,7 @@ std::optional<Doubt> find_doubt(const Case& now, const Verdict& verdict) {
   const Ratio delay = verdict.symptom.latency_drift;
   if (delay >= kOverdue && times(verdict.next.harm.latency, beyond(delay, kOne)) >= kFlushWait)
     return Doubt{later, delay};
+  if (std::optional<Doubt> relapse = doubt_of_calm(verdict.next.incident)) return relapse;
   return doubt_of_turn(now, verdict.next);
 }
 

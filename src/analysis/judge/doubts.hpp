@@ -19,6 +19,7 @@ struct Doubt {
     loses_packets,  // TCP sends the part `value` of its packets again between two hosts of a job that is flat out
     drifted,        // a job that is flat out has come to do only the part `value` of what it did
     later,          // the job's latency has come to be `value` times what it was
+    recurs,         // a confirmed fault has kept coming back, the last time after `value`
     dearer_turn,    // in an on-demand job, the records of `op` cost `value` times what they did in an earlier turn
   };
 

@@ -75,6 +75,9 @@ void follow_incident(const Case& now, Verdict& verdict) {
     const bool was_always_so = is_standing(finding) && (finding.culprit.by_design || verdict.next.phase.longest == 0);
     incident = {.began = now.seen.spec.window, .finding = finding, .standing = verdict.in_recess || was_always_so};
   }
+  if (incident.calm > 0 && incident.finding.confirmed && incident.finding.culprit == finding.culprit)
+    std::tie(incident.relapses, incident.last_calm) =
+        std::pair(std::min(incident.relapses + 1, kSpells), incident.calm);
   incident.unlike = is_otherwise_slow(incident.finding, finding) ? incident.unlike + 1 : 0;
   incident.unexplained = finding.culprit.kind == Trouble::unexplained;
   incident.unnamed = incident.unexplained ? std::min(incident.unnamed, kMostLessons) + 1 : 0;

@@ -248,10 +248,12 @@ struct Incident {
   int unnamed = 0;           // windows in a row in which it has been unexplained
   int unlike = 0;            // windows in a row in which its stage has been slow in another way
   Shortfall shortfall;
+  int relapses = 0,
+      last_calm = 0;  // times that it has come back since it was confirmed, and the windows before the last
 
   bool goes_on() const { return began != 0 && calm == 0; }
   MSGPACK_DEFINE(began, finding, origin, windows, calm, lost, standing, faded, unexplained, pace, unlike, unnamed,
-                 shortfall)
+                 shortfall, relapses, last_calm)
 };
 
 // A stop that passes by itself and names no machine, such as a checkpoint or the wait for the next batch.

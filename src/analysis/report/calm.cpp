@@ -119,6 +119,11 @@ Words describe_doubt(const Case& now, const Doubt& doubt) {
       return {fmt::format("The job's latency has risen by degrees to {} what it was, with no more input. {}",
                           factor(doubt.value, kOne), kFaultOrWork),
               kCompare};
+    case Doubt::Kind::recurs:
+      return {fmt::format("The job's last fault has kept coming back, most recently after {}. It is too soon to say "
+                          "that it is over.",
+                          duration(doubt.value)),
+              "Ask about the last minute to see the fault."};
     case Doubt::Kind::dearer_turn:
       return {fmt::format("A record takes {} as long in {} as when the job ran that before. {}",
                           factor(doubt.value, kOne), stage_phrase(doubt.op), kFaultOrWork),
