@@ -41,12 +41,12 @@ On `bench/noisy`, tuning seeds 1 to 12, with 76 harmful faults, before [the rule
 | more load at once | 2.86 s | 44 |
 | a link at once | 2.86 s | 44 |
 | a second pause at once | 2.85 s | 44 |
-| dearer work and more load at once, also from a partial window with no harm yet | 2.85 s | 44 |
+| dearer work and more load at once, also from a partial window with no harm yet | 2.30 s | 55 |
 | all but that partial window | 2.12 s | 62 |
 | all | 2.01 s | 63 |
 | all, with the rules for the crowd | 1.92 s | 74 |
 
-The parts need each other. Among noise no window has full evidence, so nothing can be named at once. Without naming at once, the cap still asks for a second window.
+Most parts need each other. Among noise few windows have full evidence, which only the route of the partial window does without. And without naming at once, the cap still asks for a second window.
 
 ## What failed
 
@@ -78,6 +78,9 @@ None of these was tuned on, but for the rows that say so. The real runs were rec
 | `accuracy --random 2000 --first-seed 823000000 --mixed --tell 50`: first right answer; confirmed | 1.8 s; 3.3 s | 1.7 s; 3.3 s |
 | the same: false spells; confirmed; needless restarts | 76; 7; 3 | 76; 7; 3 |
 | the same: windows with the wrong machine; confirmed | 178; 41 | 175; 40 |
+| `accuracy --random 32 --first-seed 824000000 --large-crowd --tell 100`: first right answer; right for good in 3 s, of 20 | 3.1 s; 10 | 1.7 s; 20 |
+| the same: confirmed spells, false; against noisy machines; needless restarts | 1; 28; 3 | 0; 15; 2 |
+| `accuracy --healthy-hours 2`: false windows, of 9,620 | 4 | 4 |
 | the graded traces and recordings, which were tuned on: right; false alarms; firmly wrong | 3,452; 204; 44 | the same |
 
 The real jobs' rows are against ab6f0911, and the others against c96dcd88. The first two rows had this change alone, a little before its last form. The others also have the rules for the crowd.
