@@ -90,7 +90,7 @@ TEST(FirstWindow, WhatIsNamedSoonerIsNotConfirmedSooner) {
   for (const Paced& job : {Paced{slowed(2, kOnset)}, Paced{.has_hot_key = true}}) {
     const std::vector<Json> all = job.play(24);
     for (const std::size_t window : {kFirstWhole, kFirstWhole + 1}) {
-      EXPECT_TRUE(all[window]["verdict"].contains("worker"));
+      ASSERT_TRUE(all[window]["verdict"].contains("worker"));
       EXPECT_EQ(all[window]["verdict"]["confirmed"], false);
       EXPECT_EQ(all[window]["verdict"]["restart_helps"], false);
     }
