@@ -8,4 +8,4 @@
 
 **Test.** `Blame.AMachineThatIsIllButNotInTheWay*` has nine scorers. With the port alone, the noisy one stayed the confirmed verdict for all of the hot key's twelve seconds. [Two other ways to show it failed](../who-may-be-blamed.md#showing-1861).
 
-**Not shown.** It has not been run again on many machines. A slow link or lost packets have no worker's share, so the new rule does not help `loss-27`.
+**Not shown.** It has not been run again on many machines. A slow link or lost packets have no worker's share, so the new rule does not help `loss-27`. [The next in line](../next-in-line.md) does, and has a rig that shows both.

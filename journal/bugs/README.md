@@ -43,7 +43,7 @@ An expected failure passes while its bug shows, and fails once the bug is fixed.
 | 1863 | Under DDP with reentrant checkpoints, the ranks that only wait are confirmed. | `test_a_wait_for_a_late_rank_under_a_reentrant_*` (soak) | [1814](1814-1851-1863-pytorch.md) |
 | 1662 | Behind a slow card, a Spark executor that waits for a broadcast can be confirmed as a `slow_worker`. | none yet | [adapters against their engines](../adapters-against-their-engines.md) |
 | 1864, 1430 | A round trip of a few milliseconds can be blamed, and confirmed, for another fault or for none. | `test_a_stream_whose_input_pauses_has_no_slow_link`, `TcpTrouble.AShortRoundTripBetweenIdleHosts*` | [1864](1864-1872-wrong-answers-and-figures.md) |
-| 334, 224, 2096 | Noisy hosts can be named ahead of a slow stage, a slow link or lost packets. | `accuracy_open_334_*`; none yet for 2096 | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
+| 334, 224, 2096 | Under 32 machines, or where stolen time is not measured, noisy hosts can be named ahead of a slow stage, a slow link or lost packets. | `accuracy_open_334_*`, `noisy_open_2096_*` | [2140](2140-2143-among-noisy-machines.md) |
 | 1313, 1654, 1664 | A restart can be advised as a fault ends, or for some seconds after. | `test_no_restart_is_advised_as_a_slow_database_recovers`, `test_no_restart_is_advised_for_a_healthy_machine` | [first contact flink 4](../first-contact-flink-4.md) |
 | 1435 | A Flink job with buffer debloating seems slower in its first seconds, and can draw advice to restart. | `test_buffers_that_drain_at_the_start_*` | [measures after first contact](../measures-after-first-contact.md) |
 | 1310, 1316, 1504, 1663, 346 | A healthy job can draw a short finding as it warms up, in its first long steps, or in a new stage. | `test_recorded_measures.py`, `OpenAnswers.LongUnevenSteps*`, `test_a_healthy_job_has_no_finding`, `WrongKind.TheFirstTasks*` | [measures of real programs](../measures-of-real-programs.md) |
