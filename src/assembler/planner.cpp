@@ -77,7 +77,7 @@ Seating Planner::choose_seats() const {
 wire::Span Planner::plan(WindowId first, WindowId last, const Seating& seating) const {
   const cluster::Redundancy& redundancy = seating.redundancy();
   wire::Span span{first, last, seating.seats(), redundancy.tolerate(), redundancy.zones_bind()};
-  span.rotation = seating.rotation(context_.roll.starved_peers());
+  span.rotation = seating.rotation(context_.roll.starved_tiers());
   span.splits = plan_splits(context_.ledger(), seating, split_rule_);
   plan_groups(context_.ledger(), span);
   if (span.grouped) span.groups = seating.groups(wire::kGroups);

@@ -60,7 +60,7 @@ std::vector<wire::HolderSet> Seating::finish(std::vector<Set> sets, const Rank& 
   return table;
 }
 
-std::vector<wire::HolderSet> Seating::rotation(const std::set<wire::Address>& slow) const {
+std::vector<wire::HolderSet> Seating::rotation(const std::vector<std::set<wire::Address>>& slow) const {
   if (!redundancy_.has_zones() && redundancy_.tolerate() == 1 && slow.empty()) return {};
   std::vector<Set> sets;
   sets.reserve(fit_.size());
@@ -73,14 +73,15 @@ std::vector<wire::HolderSet> Seating::rotation(const std::set<wire::Address>& sl
   if (slow.empty()) return finish(std::move(sets), distance);
   // Each set comes twice, so that those who move up take turns at being first, and the slow at making a quorum.
   fill(sets, fit_, distance);
+  const auto tier = [&](const wire::Address& peer) {
+    const auto found = std::ranges::find_if(slow, [&](const auto& peers) { return peers.contains(peer); });
+    return found == slow.end() ? 0 : 1 + (found - slow.begin());
+  };
   for (std::size_t i = 0; i < fit_.size(); ++i) {
-    const auto is_quick = [&](const wire::Address& peer) { return !slow.contains(peer); };
-    std::ranges::stable_partition(sets[i], is_quick);
     Set& twin = sets.emplace_back(Set(sets[i]));
-    if (std::ranges::all_of(twin, is_quick)) continue;
-    std::ranges::reverse(twin);
-    std::ranges::stable_partition(twin, is_quick);
+    if (std::ranges::any_of(twin, tier)) std::ranges::reverse(twin);
   }
+  for (Set& set : sets) std::ranges::stable_sort(set, {}, tier);
   return finish(std::move(sets), distance);
 }
 

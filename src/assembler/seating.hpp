@@ -22,8 +22,9 @@ class Seating {
   // By address. Empty unless the fit peers are a quorum; the other functions require that they are.
   const std::vector<wire::Seat>& seats() const { return seats_; }
   // A set for each fit peer, in which that is first. Empty if the span's implied rotation will do. The `slow` come
-  // after the other fit peers of each set, so that sources send to them only where no quorum can do without them.
-  std::vector<wire::HolderSet> rotation(const std::set<wire::Address>& slow = {}) const;
+  // after the other fit peers of each set, tier by tier, so that sources send to them only where no quorum can do
+  // without them.
+  std::vector<wire::HolderSet> rotation(const std::vector<std::set<wire::Address>>& slow = {}) const;
   // Sets that are to keep their holders. Each has a home among the peers that are to stay, by rendezvous hashing with
   // bounded loads. While one of those is not fit, the holders after it move up, and another peer is added at the end.
   std::vector<wire::HolderSet> groups(std::size_t count, std::uint64_t salt = 0) const;

@@ -331,24 +331,23 @@ bool Roll::slow_link(const wire::Address& peer) const {
          (held_up(link) > kMostHeldUp && stands_out(held_up(link), of_others(held_up)));
 }
 
-bool Roll::could_take_work(const wire::Address& peer) const {
-  return responsive(peer) && health(peer)->following && !slow_link(peer);
-}
-
 template <class Measure>
 std::optional<double> Roll::usual_beside(const wire::Address& peer, Measure Health::*measure) const {
   return usual(peer, [&](const wire::Address& other) {
-    return could_take_work(other) ? std::optional(*health(other).*measure) : std::nullopt;
+    const Health& theirs = *health(other);
+    const bool could_take_work = responsive(other) && theirs.following && !theirs.gives_way && !slow_link(other);
+    return could_take_work ? std::optional(theirs.*measure) : std::nullopt;
   });
 }
 
-// Whether the peers that lose far less time have the CPU for the work of all that lose too much.
+// Whether the peers that lose far less time have the CPU for the work of all that lose too much. It goes by their own
+// word, as to a starved peer every other seems slow at times.
 bool Roll::have_room_for(double time_lost) const {
   double spare_cores = 0, spare_loops = 0;
   for (const auto& [peer, record] : mirror_.state().peers) {
-    if (record->duty == Duty::removed || !could_take_work(peer) || !health(peer)->time_lost) continue;
+    if (record->duty == Duty::removed || !health(peer) || !health(peer)->time_lost) continue;
     const Health& its = *health(peer);
-    const bool copes = !its.cut_off && !its.slow_disk && its.disk_works() && its.decoding_wait <= kLongestDecodingWait;
+    const bool copes = its.following && !its.cut_off && !its.slow_disk && its.disk_works();
     if (copes && time_lost > kTimeLostFactor * *its.time_lost) {
       spare_cores += its.cpu.cores - its.cpu.busy;
       spare_loops += 1 - its.cpu.loop;
@@ -376,6 +375,17 @@ std::set<wire::Address> Roll::starved_peers() const {
     if (starved(peer)) result.insert(peer);
   }
   return result;
+}
+
+std::vector<std::set<wire::Address>> Roll::starved_tiers() const {
+  const auto lost = [this](const wire::Address& peer) { return health(peer)->time_lost.value_or(1); };
+  std::vector<std::set<wire::Address>> tiers;
+  for (std::set<wire::Address> rest = starved_peers(); !rest.empty();) {
+    const double most = kTimeLostFactor * lost(std::ranges::min(rest, {}, lost));
+    std::set<wire::Address>& tier = tiers.emplace_back();
+    std::erase_if(rest, [&](const wire::Address& peer) { return lost(peer) <= most && tier.insert(peer).second; });
+  }
+  return tiers;
 }
 
 bool Roll::slow_to_decode(const wire::Address& peer) const {

@@ -75,6 +75,8 @@ class Roll {
   // Those that are slow for want of CPU. Any number may be, if the others lose far less of their time and have the room
   // for their work.
   std::set<wire::Address> starved_peers() const;
+  // The same, with those together that lose about as much time, and the worst last.
+  std::vector<std::set<wire::Address>> starved_tiers() const;
   // Whether it is near, and its disk keeps up.
   bool quick(const wire::Address& peer) const { return near(peer) && !health(peer)->slow_disk; }
   // Whether it is near, and follows the ledger.
@@ -133,7 +135,6 @@ class Roll {
   std::optional<double> usual(const wire::Address& except, Measure measure) const;
   bool is_cut_off() const;
   bool slow_link(const wire::Address& peer) const;
-  bool could_take_work(const wire::Address& peer) const;
   // As `usual`, over the other peers that could take this one's work.
   template <class Measure>
   std::optional<double> usual_beside(const wire::Address& peer, Measure Health::*measure) const;

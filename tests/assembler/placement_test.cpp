@@ -81,7 +81,7 @@ TEST_F(Placement, ASlowPeerIsSentNothingButStaysAHolder) {
     enrol(zones);
     const wire::Span usual = span_of(without("nobody"));
     wire::Span span = usual;
-    span.rotation = without("nobody").rotation({all[1]});
+    span.rotation = without("nobody").rotation({std::set{all[1]}});
     ASSERT_TRUE(span.is_valid()) << zones;
     EXPECT_TRUE(cluster::is_spare(span, 1, 1, all[1])) << zones;
     EXPECT_FALSE(cluster::is_spare(usual, 1, 1, all[1])) << zones;
@@ -92,7 +92,7 @@ TEST_F(Placement, ASlowPeerIsSentNothingButStaysAHolder) {
 TEST_F(Placement, TwoSlowPeersOfThreeShareTheSecondCopies) {
   enrol("---");
   std::map<int, int> seconds;
-  for (const wire::HolderSet& set : without("nobody").rotation({all[0], all[1]})) {
+  for (const wire::HolderSet& set : without("nobody").rotation({std::set{all[0], all[1]}})) {
     EXPECT_EQ(set[0], 2);
     ++seconds[set[1]];
   }

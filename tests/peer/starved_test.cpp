@@ -94,6 +94,26 @@ TEST_F(StarvedPeers, TwoLeaveTheAnalysisToTheThird) {
   EXPECT_EQ(count_at("c", "segments_fetched"), fetched);
 }
 
+TEST_F(StarvedPeers, TheBetterOfTwoTakesTheSecondCopies) {
+  run_with(kRoomy);
+  uses["a"].stolen = 2;
+  uses["b"].stolen = 0.8;
+  world.run_for(15 * kSecond);
+  ASSERT_EQ(starved().size(), 2);
+  const std::uint64_t stored = count_at("a", "segments_stored");
+  world.run_for(10 * kSecond);
+  EXPECT_EQ(count_at("a", "segments_stored"), stored);
+}
+
+TEST_F(StarvedPeers, TwoGoOnGivingWayThoughTheThirdSeemsSlowToThem) {
+  run_with(kRoomy);
+  for (const char* address : {"a", "b"}) uses[address].stolen = 2;
+  world.run_for(10 * kSecond);
+  for (const char* address : {"a", "b"}) fabric.cut(address, "c");
+  const auto gives_way = [this] { return peers.at("a").node.starved_peers().contains("a"); };
+  EXPECT_FALSE(run_until([&] { return !gives_way(); }, 600 * kMillisecond));
+}
+
 TEST_F(StarvedPeers, TwoTakeTheirWorkBackFromAThirdWhoseDiskHangs) {
   run_with(kRoomy);
   starve("a");
