@@ -84,7 +84,7 @@ An expected failure passes while its bug shows, and fails once the bug is fixed.
 | 1402, 1403 | A job with a default name is displaced if it is paused as an unrelated one starts, and is renamed if it is relaunched beside a leftover process. | two in `test_default_names.py` | [default names](../default-names.md) |
 | 1845 | `reports --follow` prints nothing for a job that then begins in another cell. | `test_a_reader_follows_a_job_that_begins_*` (soak) | [1844](1844-1845-2080-2083-cells-and-names.md) |
 | 1880 | On 400 machines a verdict took 3.9 s at the median, and 4 of 21 faults were missed. | none yet | [1847](1847-1880-1884-late-answers.md) |
-| 1881, 1408 | One peer of three that is starved of CPU doubles every report's delay, and two make reports over 10 s late. | none yet | [1847](1847-1880-1884-late-answers.md) |
+| 2160 | Two peers of three with too little CPU even to store the events make reports over 10 s late. | `StarvedPeers.TwoThatHardlyRun*` | [1881](1881-1408-2160-starved-peers.md) |
 | 1883, 1623 | When thousands of jobs start together, over half lose their first seconds. Peers on a crowded machine can admit too many. | none yet | [1847](1847-1880-1884-late-answers.md) |
 | 1841 | When thousands of jobs arrive at peers that are short of CPU, admitted jobs' reports can be 18 s late, and later if the newcomers have the 0.6 library. | none yet | [1841](1841-refused-jobs-lock-admitted-jobs-out.md) |
 | 1330 | After an outage, the present waits behind a backlog that does not fit in `--segment-bytes` or that clears slowly. | `Backlog.AFaultThatBeginsAsAnOverloadEnds*` | [the present first](../the-present-first.md) |

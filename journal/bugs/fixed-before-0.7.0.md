@@ -163,7 +163,7 @@ The testers are models. [The known issues of 0.5.0](known-issues-of-0.5.0.md) na
 
 **1407.** 812 remained for a program that starts threads after a plain `MPI_Init`. Fixed, with the case `undeclared` of `test_polls_beside_another_threads_work_*`.
 
-**1408.** With two of three peers starved, work stays spread evenly, and reports came up to 26 s late. Open, with no test yet. [The run on 400 machines](../where-the-time-goes.md) found it.
+**1408.** With two of three peers starved, work stays spread evenly, and reports came up to 26 s late. [Fixed in 0.7.0](1881-1408-2160-starved-peers.md), while they can still store the events. [The run on 400 machines](../where-the-time-goes.md) found it.
 
 **943.** Its last seed no longer shows a late report, and neither did the 200 after it. Admission gave every seed a new story, and nothing shows that the bug is fixed. So it stays open, with no expected failure, and the seed is an ordinary test.
 

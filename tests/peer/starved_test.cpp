@@ -1,6 +1,7 @@
 // Peers that lose 45% of their time in irregular stops, as to a hypervisor.
 #include <cmath>
 
+#include "analysis/open_bugs.hpp"
 #include "peer/ring_fixture.hpp"
 
 namespace holdup::peer {
@@ -125,6 +126,18 @@ TEST_F(StarvedPeers, TwoTakeTheirWorkBackFromAThirdWhoseDiskHangs) {
     ASSERT_TRUE(run_until([&] { return published() >= window; }, 10 * kSecond));
     EXPECT_LT(world.now() - window_start(window + 1), 3 * kSecond);
   }
+}
+
+TEST_F(StarvedPeers, TwoThatHardlyRunStillGiveReportsInTime) {
+  run_with(kRoomy);
+  Nanos worst = 0;
+  for (int turn = 0; turn < 15; ++turn) {
+    for (const char* address : {"a", "b"}) peers.at(address).loop.pause();
+    worst = std::max(worst, worst_lag_over(2 * kSecond));
+    for (const char* address : {"a", "b"}) peers.at(address).loop.resume();
+    world.run_for(2 * kMillisecond);
+  }
+  EXPECT_OPEN_BUG(2160, worst, testing::Lt(10 * kSecond));
 }
 
 TEST_F(StarvedPeers, NoWorkMovesWhenAllAreStarved) {
