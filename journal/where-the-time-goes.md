@@ -107,3 +107,9 @@ Rests of 8 s were too short for the grader, which took the last fault's backlog 
 ## 5. Do the changes hold together on separate machines, at the full rate of events?
 
 The changes to the judge, to early answers and to the passing over of starved peers were each tried alone, in virtual time or on one machine. Only separate machines have hypervisors that take time, a rival on one worker, and lost packets. 48 workers should show a fault of their combination before 400 are paid for.
+
+**At 8b4bfa11,** once, with `--seed 7351 --healthy 45 --faults 8 --peer-losses 2`, they did. The mean worker lost 8% of its time to its host, and one peer 25%. All eight verdicts were right for good in 1.0 to 2.2 s, and confirmed in 3.0 to 4.2 s. Five stretches of 2 to 4 windows had an unconfirmed lead about a machine that was losing half of its time. Reports took 0.18 s at the median.
+
+## 6. Where does the time go at full size after the changes?
+
+Among 400 machines some are ill in every second, each peer takes 50 MB/s over 400 connections, and a frozen worker's neighbours drain for seconds. The rig in virtual time imitates the first, and was used for tuning, so it cannot grade the result. The run needs the machines of the starting point, and a seed that nobody has seen.
