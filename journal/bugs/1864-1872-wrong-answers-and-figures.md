@@ -17,7 +17,7 @@
 | 1867 | Spark's summary has an all-clear beside retries or one very slow wave, and wrong lengths and counts. | `src/imports/spark/norms.cpp` drops failed attempts and keeps killed copies. `executors.cpp` needs two waves. | Count every attempt against its partition, and give no all-clear while a stage's tail is unexplained. |
 | 1867 | `zero_grad()` comes between the passes, and the forward pass is "script code". | `src/imports/torch/activities.cpp` gives it only the last gap before the backward pass. | Let it reach across `zero_grad`. |
 | 1867 | A profile with 4 KB of other metadata first is "cut short". | `src/traces/foreign_formats.hpp` looks only that far. | |
-| 1869 | A killed Dask worker cost 31% of the throughput, and was named for 3 s. | Not traced. | |
+| 1869 | A killed Dask worker cost 31% of the throughput, and was named for 3 s. | By reading only: `follow_losses` in `judge/elastic.cpp` writes a silent worker off after three windows if the others carry on, however slowly, and `has_shrunk_as_meant` may then take the smaller job's rates for the usual. | Keep a worker that nobody stopped while the job is slower. But a scale-down without the launcher looks the same. |
 
 ## 1868: the page
 

@@ -11,5 +11,5 @@ Each script has passed once since. [2117](2117-a-rotation-or-an-upgrade-beside-a
 | bug | cause and change | script |
 |---|---|---|
 | 2119 | A side worker's long run counted as `latency`. One that takes no records and puts none out no longer counts where results tell their own latency, nor does a run that goes on putting out. | `streams.py only=refresh`, `blame.py` |
-| 2120 | A form of 1870. In a stall's first window only the old silence showed, and having been named once, it counted as recent for good. It must now have been named twice. | `hang_early_in_a_second_*.py` |
+| 2120 | A form of 1870. In a stall's first window only the old silence showed, and having been named once, it counted as recent for good. Asking that it be named twice [was not enough](2120-an-old-silence-takes-a-stall.md), and it has a gate test now. | `hang_early_in_a_second_*.py` |
 | 2121 | A cluster with no credentials warned after two minutes that etcd ran with earlier ones. | `warning_without_credentials.py` |

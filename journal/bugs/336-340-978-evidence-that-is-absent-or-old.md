@@ -18,7 +18,7 @@ Confirmed windows with the wrong machine fell from 21 to 13. On the 150 jobs of 
 
 ## What is left
 
-- 336: a worker whose events are cut off just as the job halts for another reason is still named. Naming nobody when several machines fall quiet would also delay the answer for a lost rack, so it was not built.
+- 336: a worker whose events are cut off just as the job halts for another reason is still named, unless [it goes on sending or the input has stopped](../a-frozen-machine.md). Naming nobody when several machines fall quiet would also delay the answer for a lost rack, so it was not built.
 - 340: the finding itself still outlasts its fault by two windows.
 - 338: marking a task that has no sibling in its round did not change the scripted verdict, and was undone. Why was not traced.
 - 346: the Spark log's findings are mostly leads on a new stage's first tasks, with health `unknown`. Without them, a stage that hangs from its start would never be named. No fix was built, and `EXPECT_OPEN_BUG` 346 now shows it and the short profile.
