@@ -8,6 +8,6 @@
 
 **Fix.** A named silence keeps a stall only if the incident began with it, or it was confirmed. An old silence that nobody waits for is not named at all until the halt has outlasted a step, so the wrong first lead has gone too.
 
-**Test.** `Blame.AnOldSilenceIsNotNamedWheneverInItsSecondAStallBegins` fails without either part. With the first part, the tester's `hang_early_in_a_second_*.py fault=store` blamed the cut-off host for good in none of ten jobs, and for one window in three. It was not run again with the second, and the script with real DDP was not run.
+**Test.** `Blame.AnOldSilenceIsNotNamedWheneverInItsSecondAStallBegins` fails on the code from before this fix. With the first part, the tester's `hang_early_in_a_second_*.py fault=store` blamed the cut-off host for good in none of ten jobs, and for one window in three. It was not run again with the second, and the script with real DDP was not run.
 
 **Cost.** If the cut-off host is itself the one that hangs, it may be named one step later.
