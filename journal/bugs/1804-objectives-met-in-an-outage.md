@@ -11,3 +11,5 @@
 **Tests.** `UnfinishedWork.*`, `OwnGaps.WorkInTheKeptPart*`, `test_output_that_waits_in_buffers_tells_its_age`, `test_a_stream_that_leaves_files_unread_tells_its_lag` and `test_a_streams_lag_is_the_age_of_its_oldest_offset`.
 
 **Cost.** A report's state holds up to 64 short histories while queues stand. The agent takes a lock and reads the clock twice more for each buffer. A Spark stream with no rest between batches has twice the latency that it had, which is its true one. Jobs on the 0.6.0 adapters lack the two new measurements until they restart.
+
+**Checked again** after the fixes of [2093](2093-2095-spark-queries-that-hang.md) and [2118](2118-a-consumer-that-hangs-on-its-database.md). All five scripts paged, and none of the three of 1812 did. Each ran once, without its control.

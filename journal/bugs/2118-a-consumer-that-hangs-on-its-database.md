@@ -30,3 +30,5 @@ Of 26 further cases on real processes, all 18 hangs page, and none of the 8 paus
 **Tests.** `InputWaits.*` and `UnfinishedWork.APartitionThatIsHeldBackForGood*`.
 
 **What is left.** A source that never uses `wait`, and whose calls to its database are longer than its waits for its broker, has the two mixed up. That is 2200.
+
+The further cases, and the scripts for [2093](2093-2095-spark-queries-that-hang.md) and for shared links, are in [streams-scripts.tar.gz](../unlanded/streams-scripts.tar.gz). They need the files of the tester's archive beside them.
