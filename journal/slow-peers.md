@@ -25,7 +25,7 @@ keeps the slice until its window is published.
 | before | 3.95 | 2.66 |
 | after | 1.55, 1.43, 1.64, 1.81, 1.67 | 1.21, 1.41 |
 
-The ledger's leader stays where it is. Its commits then take up to 0.1 s, which is not worth an election.
+The ledger's leader stayed where it was. Its commits then took up to 0.1 s, which seemed not worth an election. [It now moves](starved-peers.md).
 
 ## All peers slow
 

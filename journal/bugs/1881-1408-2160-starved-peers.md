@@ -8,4 +8,4 @@
 
 **Fix.** [Such peers give way](../starved-peers.md). The tests are `StarvedPeers.*`, `Placement.ASlowPeer*`, `Placement.TwoSlowPeers*`, `Supervision.AStarvedPeers*` and `CpuMeters.CountWhatAHypervisorTakes`.
 
-**2160 is open.** Every segment and every fence needs one of the two. With 16 spinners on each, at 60M events a second, they could not store the second copies, their loops stood still for seconds, and polls timed out. No window was sealed for 45 s, and shedding began only 39 s into the job. ab6f0911 did the same. Shedding should begin when deliveries are late, before any seal. `StarvedPeers.TwoThatHardlyRun*` shows only the late reports, as the simulation has no cost for a byte.
+**2160 is open.** Every segment and every fence needs one of the two. With 16 spinners on each, at 60M events a second, they could not store the second copies, their loops stood still for seconds, and polls timed out. No window was sealed for 45 s, and shedding began only 39 s into the job. ab6f0911's reports were as late. Shedding should begin when deliveries are late, before any seal. `StarvedPeers.TwoThatHardlyRun*` shows only the late reports, as the simulation has no cost for a byte.
