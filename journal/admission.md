@@ -71,5 +71,5 @@ In each, every acknowledged event was in its report, and every verdict was right
 ## Open
 
 - Jobs that all grow after their admission can still fill the cluster, since small jobs do not shed and no job is put out.
-- The first jobs of a crowd are counted at one and a half times the usual cost. So about half of those that fit wait until the first have been measured, and lose 10 to 25 s of events.
+- The first jobs of a crowd are counted at one and a half times the usual cost. So about half of those that fit wait until the first have been measured, and lose 10 to 25 s of events. [A full fleet](a-full-fleet.md) has since halved that.
 - A place is held for five minutes at most. A job that stays away for longer is a new job.

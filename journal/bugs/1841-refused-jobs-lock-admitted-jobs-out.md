@@ -10,6 +10,6 @@
 
 **Tests.** `CrowdedPeer.*`, the client's `crowd_test.cpp`, `Admission.ACrowdIsGivenTurns*`, `Admission.ARefusedJobIsToldToWait*` and `Admission.AJobThatHasGivenItsEventsUp*`.
 
-**Still open.** On a quarter of a core, the crowd's arrival [still leaves reports 18 s late](../a-crowd-at-one-address.md#figures).
+**Still open.** On a quarter of a core, the crowd's arrival [still leaves reports 18 s late](../a-crowd-at-one-address.md#figures). Most of that was [2181](2180-2182-a-full-fleet.md), which is fixed.
 
 **Cost.** In a crowd, a refused job may find new room up to two minutes late. A new process whose first seed hangs begins 250 ms later, and one that began in an outage up to 2 s later.

@@ -85,8 +85,9 @@ An expected failure passes while its bug shows, and fails once the bug is fixed.
 | 1845 | `reports --follow` prints nothing for a job that then begins in another cell. | `test_a_reader_follows_a_job_that_begins_*` (soak) | [1844](1844-1845-2080-2083-cells-and-names.md) |
 | 1880 | On 400 machines a verdict took 3.9 s at the median, and 4 of 21 faults were missed. | none yet | [1847](1847-1880-1884-late-answers.md) |
 | 2160 | Two peers of three with too little CPU even to store the events make reports over 10 s late. | `StarvedPeers.TwoThatHardlyRun*` | [1881](1881-1408-2160-starved-peers.md) |
-| 1883, 1623 | When thousands of jobs start together, over half lose their first seconds. Peers on a crowded machine can admit too many. | none yet | [1847](1847-1880-1884-late-answers.md) |
-| 1841 | When thousands of jobs arrive at peers that are short of CPU, admitted jobs' reports can be 18 s late, and later if the newcomers have the 0.6 library. | none yet | [1841](1841-refused-jobs-lock-admitted-jobs-out.md) |
+| 1883, 1623 | When thousands of jobs start together, a fifth to a half lose their first seconds. Peers on a crowded machine can admit too many. | none yet | [a full fleet](../a-full-fleet.md) |
+| 2182 | Among 2,000 healthy jobs, up to 3 verdicts in 10,000 are wrong. | none yet | [2180](2180-2182-a-full-fleet.md) |
+| 1841 | On peers with a sixth of a core, reports can be 11 s late while jobs start, and later if thousands with the 0.6 library arrive. | none yet | [1841](1841-refused-jobs-lock-admitted-jobs-out.md) |
 | 1330 | After an outage, the present waits behind a backlog that does not fit in `--segment-bytes` or that clears slowly. | `Backlog.AFaultThatBeginsAsAnOverloadEnds*` | [the present first](../the-present-first.md) |
 | 2098 | After two holders restart, the third's death holds reports up until it is given up. A job with the 0.6 library can still lose events after an outage, on a link that is over half full. | none yet | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
 | 319, 321, 624, 628, 943 | Load shedding can begin late, or without need. | `Overload.OfAJobThatGrowsInSteps*`, for 624 | [321](321-624-943-when-shedding-begins.md) |
