@@ -85,7 +85,7 @@ None of these was tuned on, but for the rows that say so. The real runs were rec
 
 The real jobs' rows are against ab6f0911, and the others against c96dcd88. The first two rows had this change alone, a little before its last form. The others also have the rules for the crowd.
 
-**What it costs.** A fault that the old exception named at once is confirmed a window later, as one throttled Flink recording shows. One recorded fault is confirmed a window sooner, because a named window's loss is counted a little differently. A job's first eight windows have no quick leads, where the old exception needed none.
+**What it costs.** A blip of a second that is the first of its kind becomes a lead for two windows. That happened once in four runs of 100 s on 48 machines, and it was not confirmed. A fault that the old exception named at once is confirmed a window later, as one throttled Flink recording shows. One recorded fault is confirmed a window sooner, because a named window's loss is counted a little differently. A job's first eight windows have no quick leads, where the old exception needed none.
 
 ## What stands in the way
 
