@@ -6,6 +6,55 @@
 
 At 65M events a second this job is *not* split, but for its first three windows. Each slice of 16,384 segments goes to one peer, which surveys it as it arrives. The peers used under four of 32 cores, and every step of a report ran on one of them, one after another. So the machine was waiting, and the cure was in the coordination.
 
+## Results
+
+These runs were in turn on one quiet machine of 32 cores, with `--dir /dev/shm`, as twelve peers overload its one disk. Both sides have the new load, so only the peers differ. The faults' seeds differ from run to run. All reports were complete, and none was wrong. The last report of each run waits out the grace, and is left out.
+
+| job | peers | close to report: median | worst | onset to the lasting answer | peers' cores | largest peer, MB |
+|---|---|---|---|---|---|---|
+| stream, three runs | ab6f0911 | 0.87, 0.91, 0.85 s | 1.28, 1.20, 1.23 s | 3.6, 3.2, 3.2 s | 4.1 to 4.3 | 536 to 653 |
+| | aab7824d | **0.54, 0.54, 0.50 s** | 0.77, 0.94, 0.93 s | **1.9, 2.7, 2.1 s** | 3.5 to 3.8 | 443 to 488 |
+| stream with a hot key, one run | ab6f0911 | 0.88 s | 1.18 s | 3.0 s | 3.7 | 509 |
+| | aab7824d | 0.52 s | 0.98 s | 2.4 s | 3.4 | 429 |
+| training, one run | ab6f0911 | 0.60 s | 1.51 s | 8.7 s | 2.4 | 453 |
+| | aab7824d | 0.36 s | 1.10 s | 8.0 s | 2.0 | 402 |
+
+So the median misses its goal by up to 0.04 s, and one answer of three misses by 0.2 s. The answer also came one window sooner in each stream, which is the judge's gain and not this work's. With its own load, ab6f0911 took 1.45, 0.93 and 3.17 s, and lost its pace in the first and the last.
+
+Both runs with a hot key failed the benchmark's count of events, and in the second the load was 1.1 s late. By reading, the benchmark stops following at the end of the job's *input*, and the hot worker goes on past that. The report that waits out the grace was indeed not among those read.
+
+One earlier set of six runs, with training and hot keys, is left out. That machine's cores waited 100 to 600 s for their host in each run. Old and new peers both shed there once, and both failed with the hot key, whose load fell 14 to 19 s behind.
+
+## Where the time goes
+
+These are milliseconds in the three runs of the stream, from the peers' step logs. Each is the middle one of the three runs' figures. They leave out each run's first two windows.
+
+| step | ab6f0911: median | aab7824d: median | 90% | worst | the limit |
+|---|---|---|---|---|---|
+| The last segments are cut, sent and synced, and a poll sees that | 132 | 125 | 292 | 346 | 60 |
+| Fencing and merging the lists | 15 | 17 | 28 | 120 | 5 |
+| The roll call, and the seal's commit | 82 | 52 | 67 | 83 | 10 |
+| Asking, in 13 rounds | 169 | 94 | 119 | 297 | 25 |
+| Adding up | 269 | 82 | 94 | 112 | 15 |
+| Judging and writing | 110 | 99 | 123 | 136 | 25 |
+| The report's commit | 20 | 23 | 31 | 39 | 5 |
+| A reader has it | 858 | **532** | 675 | 706 | **145** |
+
+The limit is an estimate. The load's 14 shippers need 35 ms to cut a slice, and its tick is 20 ms. Adding up moves 140 MB, at about 10 GB/s. Asking is 13 rounds of 1 ms, and the walk's own work. Judging is what the judge and the report take for the focus alone. So the reports are at 3.7 times the limit, where they were at 6.
+
+The peers compute for a ninth of the machine's time, and the load for two fifths. The rest is idle. **The last were last** for two reasons. In about every fifth window the load delivers 150 ms later, and the first three windows are split, so their walks pull.
+
+## What now stands in the way
+
+| what | measured | what would mend it |
+|---|---|---|
+| The judge's passes over all rows | Of 76 ms on one core: the whole job's case 17, the focus 14, the verdict 24, and the previous report 9. | Sums and outliers made by range while the rows are still in the cache, and the case begun during the walk. |
+| The walk of training | In windows whose paths hop, asking takes 310 to 650 ms against 50. The ten slices walk in turn, on one core each. | Fewer hops, which would change reports. |
+| The roll call | 35 ms of maps by worker. | Leaving steady sources out, as the unlanded work does. |
+| The disk | 600 MB a second for 65M events, since a segment of 400 events takes 1.8 kB. | A smaller segment, which is a stored format. |
+
+Nothing here ran on separate machines, with TLS, or with a source for each worker.
+
 ## What was tried
 
 | change | why | what it gained by itself |

@@ -6,7 +6,7 @@
 
 **How it showed.** `bench/load/run.py --workers 16384 --rate 4000 --peers 12 --duration 26 --segment-bytes 2GB --upset kill` took 2.0 s a report and over 5 cores in two runs of three, and the load lost its pace. 91d9e291 had taken 1.2 to 1.4 s and 4 cores.
 
-**Cause.** No change to the peers had made them slower. Run in turn, 91d9e291's first ten reports took 1.0 to 2.0 s, ab6f0911's 0.8 to 2.1 s, and those of c96dcd88 0.7 to 1.4 s. The slow runs were those in which the *load* fell behind. It chose its threads by events alone, so with this many workers each of nine was three quarters busy, and a slightly slower host tipped it over. A window that is late then draws early answers, which analyse it a second time. Those are the further cores: one profile of a lagging run had more time in the drafts' roll calls than in the seals'.
+**Cause.** No change to the peers had made them slower. Run in turn, 91d9e291's first ten reports took 1.0 to 2.0 s, ab6f0911's 0.8 to 2.1 s, and those of c96dcd88 0.7 to 1.4 s. The slow runs were those in which the *load* fell behind. It chose its threads by events alone, so with this many workers each of nine was three quarters busy, and a slightly slower host tipped it over. A window that is late then draws early answers, which analyse it a second time. Three more runs of ab6f0911 with no disk showed the bug itself: 1.5 and 3.2 s with 5.0 and 5.6 cores where the load lost its pace, and 0.9 s with 4.2 where it did not. The early answers are the likely further cores: one profile of a lagging run had more time in the drafts' roll calls than in the seals'.
 
 **Fix.** The virtual job counts 2,500 events a second for each worker, which gives it 14 threads. The reports' own delay was mended apart from that. There is no test, as it depends on real cores. The benchmark shows it.
 
