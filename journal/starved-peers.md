@@ -91,3 +91,11 @@ While a peer gives way, the other two store all segments and not two thirds, so 
 - An early answer still waits up to 50 ms for a slow peer in each round of its own. A reader whose peer is starved waits for that peer's stops. Neither was measured.
 - Questions are not repeated any earlier than before. Once the starved peer is not asked, asking takes 27 ms locally, and there was nothing to gain.
 - The healthy path was left alone. It took 0.15 s in one local run, and the best run on machines was within 1.2 times the limit.
+
+## Safety
+
+Sixty fresh seeds each of the plain, `--placed` and `--fleet` simulations passed. Simulated peers seldom measure their CPU, so a patched build had each report half of its time stolen in one stretch of 7 s in five. It passed 399 of 400 seeds, a hundred each of those kinds and `--elastic`.
+
+The failure is a lead that was not traced, and its seed (`--elastic 216100095`) needs that patch. A process that had been dismissed as stopped ran on for 30 s, and died in window 209 with its last watermark under 207. It expired in report 208, and report 209 listed it again as `silent` and `terminated`. It had run in 209, but the oracle found no cause. No holder's order seems to bear on that.
+
+`upgraded_slowly_and_the_last_old_disk_lost`, which the gate does not run, fails with `wrongly-listed` for workers 0 to 3, at c96dcd88 as after this change. No peer gave way in it.
