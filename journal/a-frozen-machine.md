@@ -72,4 +72,4 @@ A member's state and a large job's roll have one more number, which is 0 unless 
 - **A worker that another fault already holds up.** If a slow link has used up its credits, it had ceased to send before it froze, and a cut-off worker would look just the same. It is named 0.8 s after the job next halts, or by its report. The slow onsets that were traced, in the tuning runs, were of this kind.
 - **A shipper that lags by over 0.3 s** as its machine freezes. The worker then seems to have run on, and waits for its report. The time of its last request would settle that, but the judge does not get it. This is from reading, and was not seen.
 - **The window in which it freezes** can still name whoever was named before, as the report of that window does.
-- Only one freeze has been timed on real machines with this code: 1.6 s, on 48 noisy ones at the full rate.
+- Only three freezes have been timed on real machines with these rules: 1.6 s on 48, and 1.7 and 2.0 s on 400.
