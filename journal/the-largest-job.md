@@ -21,7 +21,7 @@ These runs were in turn on one quiet machine of 32 cores, with `--dir /dev/shm`,
 
 So the median misses its goal by up to 0.04 s, and one answer of three misses by 0.2 s. The answer also came one window sooner in each stream, which is the judge's gain and not this work's. With its own load, ab6f0911 took 1.45, 0.93 and 3.17 s, and lost its pace in the first and the last.
 
-Both runs with a hot key failed the benchmark's count of events, and in the second the load was 1.1 s late. By reading, the benchmark stops following at the end of the job's *input*, and the hot worker goes on past that. The report that waits out the grace was indeed not among those read.
+Both runs with a hot key failed the benchmark's count of events, and in the second the load was 1.1 s late. The benchmark stops following at the end of the job's *input*, and the hot worker goes on past that. A run of 4,096 workers failed in the same way after 27 reports, and its 28 reports held exactly the events recorded.
 
 One earlier set of six runs, with training and hot keys, is left out. That machine's cores waited 100 to 600 s for their host in each run. Old and new peers both shed there once, and both failed with the hot key, whose load fell 14 to 19 s behind.
 
@@ -69,7 +69,7 @@ Nothing here ran on separate machines, with TLS, or with a source for each worke
 | Members and habits are brought up to date in ranges, the rows lie in huge pages, and two passes skip totals that they do not need. | Each of about fifteen passes reads 50 MB. | **Next to nothing:** judging took 101 ms, and then 97. |
 | The load has 14 threads in place of 9. | Its lag was a third of the delay. | Waiting for the last segment fell from 300 to 400 ms to about 120. This is the benchmark's gain, and not the product's. |
 
-A recording of five windows of this job gives the same bytes before and after, and `SideBySide.RandomJobsGetTheSameReportsAsOnOneCore` compares one core with several on damaged and elastic jobs.
+A recording of five windows of this job gives the same bytes before and after, and `SideBySide.RandomJobsGetTheSameReportsAsOnOneCore` compares one core with several on damaged and elastic jobs. It passed once under ThreadSanitizer, which the gate does not run it with.
 
 | option that was not chosen | why |
 |---|---|
