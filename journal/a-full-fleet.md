@@ -49,7 +49,7 @@ None of these was built.
 ## Even groups
 
 Each peer led ten of the 60 groups, whatever their jobs. With 700 jobs, peers took from 59 to 84% of a core, and the busiest sets the room. After a loss, one peer led 13 groups where 12 is even. With a handful of jobs it was far worse (2112).
-A group's first two holders are both sent its segments, so the planner now swaps them where that evens out the jobs. It starts from the last span's order, so that churn moves nothing. The simulated cluster of 2112 admits 12 or 13 jobs in place of 6. Its gain with 2,000 jobs was not measured alone.
+A group's first two holders are both sent its segments, so the planner now swaps them where that evens out the jobs. It starts from the last span's order, so that churn moves nothing. The simulated cluster of 2112 admits about 12 jobs in place of 6. Its gain with 2,000 jobs was not measured alone.
 
 | option | why not |
 |---|---|
@@ -67,7 +67,7 @@ An even cluster is admitted right to its limit, and the simulation once took 15 
 | The quicker reader of numbers and short columns | Taken. |
 | `GOGC`, joined transactions and zstd's level | Not taken. They save no time of the event loop, which is the limit. |
 
-A Put also looks for room once a window in place of once a slice, and the grace no longer visits each window of a backlog ten times a second. Each took 9% of a loop behind a backlog. **The CPU for each admitted job is unchanged within the noise,** at 7.4 to 7.6 ms against 7.1 to 7.7.
+A Put also looks for room once a window in place of once a slice, and the grace no longer visits each window of a backlog ten times a second. Each took 9% of a loop behind a backlog. **The CPU for each admitted job is unchanged within the noise,** at 7.3 to 7.6 ms against 7.1 to 7.7.
 
 ## An outage
 
