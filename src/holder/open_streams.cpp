@@ -177,7 +177,7 @@ void OpenStreams::follow_ledger() {
     stream.follow(job);
     stream.name = name;
   }
-  store_.protect(std::move(keep_from));
+  store_.protect(keep_from);
   // A fence on a stream that the mirror has yet to show must outlast the wait.
   std::erase_if(streams_,
                 [&](const auto& entry) { return !entry.second.record && entry.second.fenced_at <= ledger.revision; });
