@@ -69,7 +69,7 @@ A member's state and a large job's roll have one more number, which is 0 unless 
 ## What stands in the way
 
 - **1.5 s of silence.** It is three requests, since one of a source's three peers may be deaf. The calm median is now within 0.1 s of that. Only more frequent requests would lower it, and each costs the library a wake-up.
-- **A worker that another fault already holds up.** If a slow link has used up its credits, it had ceased to send before it froze, and a cut-off worker would look just the same. It is named 0.8 s after the job next halts, or by its report. The slow onsets that were traced, in the tuning runs, were of this kind.
+- **A worker that another fault already holds up (bug 2151).** If a slow link has used up its credits, it had ceased to send before it froze, and a cut-off worker would look just the same. It is named 0.8 s after the job next halts, or by its report. The slow onsets that were traced, in the tuning runs, were of this kind.
 - **A shipper that lags by over 0.3 s** as its machine freezes. The worker then seems to have run on, and waits for its report. The time of its last request would settle that, but the judge does not get it. This is from reading, and was not seen.
 - **The window in which it freezes** can still name whoever was named before, as the report of that window does.
 - Only three freezes have been timed on real machines with these rules: 1.6 s on 48, and 1.7 and 2.0 s on 400.

@@ -26,7 +26,6 @@ Testers and readers (models) saw these once in 0.6.0, or read them in the code, 
 ## The largest job
 
 - On a machine that lost most of its time to its host, a training job of 16,384 ranks shed from its first window, and five of its shed reports had a verdict that the benchmark took for wrong. One began "The job's throughput is 5% o". The reports were not kept.
-- With `--fault skew` and thousands of workers, `bench/load/run.py` fails its count of events, because it stops following before the hot worker's last window. No event is lost. It should also wait for that count.
 
 ## Not tried
 

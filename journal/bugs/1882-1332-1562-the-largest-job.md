@@ -30,3 +30,7 @@
 **Not chosen.** Asking whether the peers' cores are idle: [idle time means little on a shared machine](../shedding.md). Asking that two reports be late: a sudden deep overload would then wait for the limit of 7 s.
 
 **What is left.** A job whose reports always take over 4 s, or whose very first takes over 6 s, still sheds. It then takes about 15 s to get its slices back.
+
+## 2170: the benchmark miscounts a hot key's events (open)
+
+With `--fault skew` and thousands of workers, `bench/load/run.py` fails its count of events, because it stops following before the hot worker's last window. No event is lost. It should also wait for that count.

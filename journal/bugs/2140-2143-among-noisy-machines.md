@@ -15,3 +15,5 @@
 Of 48 losses on 16 workers, ten had a window of `stalled`, and one still has a single window. The rig counts a packet's retransmissions when it is first sent, so its TCP is silent sooner than a real one. 2143 has not been seen on real machines.
 
 **2096 is open in a job of under 32 machines.** A link yields to a confirmed slow machine at its end, whichever has the path. `noisy_open_2096_*` shows it.
+
+**2144 is open.** A slow link among noisy machines, and a worker that pauses in a restless stage, can be named late. [The design](../next-in-line.md#what-stands-in-the-way) has the figures and the causes.

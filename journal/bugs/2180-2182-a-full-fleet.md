@@ -25,3 +25,7 @@ In 5 of 12 runs of 2,000 jobs, 2 to 24 of about 80,000 verdicts were wrong: in o
 
 The planner now evens out the groups, and `Admission.KeepsTheAdmittedJobsOnTime*` passes at its own seed and at 18 fresh ones. Its count of refused jobs took a job that had just been admitted for refused, and now goes by the jobs that have a place.
 **Still open.** At other seeds, `FullCells.LeaveRefusedJobs*` fails at 6 of 36, by one job, and `Admission.KeepsTheBacklogsOfJobs*` at 5 of 36. In the one seed that I read, the latter's fourth job is refused while the first three start.
+
+## 2183: a late answer after a long outage (open)
+
+After an outage of 190 s in a full cluster, one run named a straggler after 6.4 s. The early answer queues behind the backlog's delivery, which takes [all the peers' CPU](../a-full-fleet.md#an-outage).

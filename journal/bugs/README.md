@@ -1,6 +1,6 @@
 # The open bugs
 
-This table has every open bug, the worst of each kind first. A row may hold a family, and where part of a bug was fixed, it says what is left. [The README](../../README.md#known-issues) has the same bugs with their workarounds, so delete a bug from both when you fix it. The next free number is 2122.
+This table has every open bug, the worst of each kind first. A row may hold a family, and where part of a bug was fixed, it says what is left. [The README](../../README.md#known-issues) has the same bugs with their workarounds, so delete a bug from both when you fix it. The next free number is 2220.
 
 **Every file in this folder that the table does not name tells of fixed bugs.** [The list as it stood at 0.6.0](fixed-before-0.7.0.md) is kept as history, and [the leads](../leads-of-0.7.0.md) are suspicions that nobody has followed. The testers are models.
 
@@ -13,6 +13,7 @@ An expected failure passes while its bug shows, and fails once the bug is fixed.
 | 2083 | Beside a cut-off cell, a few jobs of about a second give up with nothing recorded. | none yet | [1844](1844-1845-2080-2083-cells-and-names.md) |
 | 1842 | On cores that others fill, most of ten short jobs a second are refused, and so go unrecorded. | none yet | [1842](1842-lateness-opened-a-full-cluster.md) |
 | 2100 | After an outage, windows over five minutes old get no report, and a process that lived wholly within the outage is in none. | none yet | [2100](2100-2111-older-bugs-that-had-no-number.md) |
+| 1834 | After an outage, a job whose link to the cluster has under a tenth to spare loses events, and its reports are partial. | none yet | [waiting for a backlog](../waiting-for-a-backlog.md) |
 | 2101 | A new saved incident has one copy for up to 8 s under Healthy, and full quotas drop the oldest sooner. | none yet | [2100](2100-2111-older-bugs-that-had-no-number.md) |
 | 2102 | A job that was forgotten before a second cell joined may change cell, which hides its old reports. Overlapping restores can put one name in two cells. | none yet | [2100](2100-2111-older-bugs-that-had-no-number.md) |
 | 2103 | A window that is too large, or that crashes a peer twice, is only counted. Later ones may be skipped too. | none yet | [2100](2100-2111-older-bugs-that-had-no-number.md) |
@@ -66,7 +67,7 @@ An expected failure passes while its bug shows, and fails once the bug is fixed.
 | 1814 | PyTorch pages at a long first validation through a frozen encoder, and at a long first save if it gathers tensors as objects. | two in `test_open_torch.py` (soak) | [1814](1814-1851-1863-pytorch.md) |
 | 1185 | A rank's unmarked saves count as harm the first time, and each time if they are not punctual. | `test_a_ranks_first_unmarked_save_*` | [needless pages](../needless-pages.md) |
 | 1810 | A SIGTERM or SIGHUP to `srun` pages, as does one to the id of a process that then stops the job and fails, such as a torchrun within a script. | `test_a_stop_that_only_a_supervisor_within_a_script_sees_*` (soak) | [the launcher](../the-launcher.md) |
-| 2190 | A Dask or Spark job pages if its coordinator is cut off from the peers just as its work runs out, or for minutes while its tasks are long. 0.6.0 does the same. | none yet | [2115](2115-a-coordinator-that-was-only-cut-off.md) |
+| 2190 | A Dask or Spark job pages if its coordinator is cut off from the peers just as its work runs out, or for minutes while its tasks are long. | none yet | [2115](2115-a-coordinator-that-was-only-cut-off.md) |
 | 2109 | A flat-out stream pages if it first slows down by its own nature after 20 s. So can a job that is stopped while only its own network is down. | none yet | [2100](2100-2111-older-bugs-that-had-no-number.md) |
 | 2090 | A job with the 0.6 library pages if it misses a change of authority. | none yet | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
 | 2086 | A short job once paged for 7 s after a fleet's restore. | none yet | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
@@ -85,12 +86,17 @@ An expected failure passes while its bug shows, and fails once the bug is fixed.
 | 1845 | `reports --follow` prints nothing for a job that then begins in another cell. | `test_a_reader_follows_a_job_that_begins_*` (soak) | [1844](1844-1845-2080-2083-cells-and-names.md) |
 | 1880 | On 400 machines a verdict took 3.9 s at the median, and 4 of 21 faults were missed. | none yet | [1847](1847-1880-1884-late-answers.md) |
 | 2160 | Two peers of three with too little CPU even to store the events make reports over 10 s late. | `StarvedPeers.TwoThatHardlyRun*` | [1881](1881-1408-2160-starved-peers.md) |
+| 2144 | A slow link among noisy machines, and a worker that pauses in a restless stage, can be named seconds late. | none yet | [2140](2140-2143-among-noisy-machines.md) |
+| 2151 | A frozen worker that another fault had already blocked is named only when the job halts, or by its report. | none yet | [a frozen machine](../a-frozen-machine.md#what-stands-in-the-way) |
 | 1883, 1623 | When thousands of jobs start together, a fifth to a half lose their first seconds. Peers on a crowded machine can admit too many. | none yet | [a full fleet](../a-full-fleet.md) |
 | 2182 | Among 2,000 healthy jobs, up to 3 verdicts in 10,000 are wrong. | none yet | [2180](2180-2182-a-full-fleet.md) |
 | 1841 | On peers with a sixth of a core, reports can be 11 s late while jobs start, and later if thousands with the 0.6 library arrive. | none yet | [1841](1841-refused-jobs-lock-admitted-jobs-out.md) |
 | 1330 | After an outage, the present waits behind a backlog that does not fit in `--segment-bytes` or that clears slowly. | `Backlog.AFaultThatBeginsAsAnOverloadEnds*` | [the present first](../the-present-first.md) |
+| 2183 | After an outage of 190 s, a full cluster took 6.4 s to name a fault, against a goal of 5 s. | none yet | [2180](2180-2182-a-full-fleet.md) |
 | 2098 | After two holders restart, the third's death holds reports up until it is given up. A job with the 0.6 library can still lose events after an outage, on a link that is over half full. | none yet | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
 | 319, 321, 624, 628, 943 | Load shedding can begin late, or without need. | `Overload.OfAJobThatGrowsInSteps*`, for 624 | [321](321-624-943-when-shedding-begins.md) |
+| 1562 | A job whose reports always take over 4 s, or whose first takes over 6 s, sheds though the peers are idle. | none yet | [1882](1882-1332-1562-the-largest-job.md) |
+| 1332 | A job of 16,384 workers sheds if twelve peers share one slow disk. | none yet | [1882](1882-1332-1562-the-largest-job.md) |
 | 314, 322 to 325, 327 to 329 | Small jobs that all grow after they were admitted can make every report late. | none yet | [318](318-322-330-944-late-reports-again.md) |
 | 50, 52, 57 | Reports are late when peers share cores with jobs. | `shippers_share_the_peers_core` (soak) | [49](49-50-54-late-reports.md) |
 | 67, 69, 337, 342 | Some faults get no right lead within 10 s, and more while a job sheds. A frozen sink that nobody waits for is only listed as missing. | `accuracy_open_67_*`, `accuracy_open_337_*`, `NarrowAnswers.*` | [wrong culprits](../wrong-culprits.md) |
@@ -117,4 +123,5 @@ An expected failure passes while its bug shows, and fails once the bug is fixed.
 | 1338 | Packages silently omit unbuilt jars, the agent does not build against Flink 1.20, and the library does not load on RHEL 9. | none yet | [fixed before 0.7.0](fixed-before-0.7.0.md) |
 | 354 to 357, 539 | Summaries of incidents are outside the disk budgets, and the manual contradicts the product in three places. | none yet | [351](351-539-the-manual-contradicts-itself.md) |
 | 70, 359 to 361, 363 to 365, 968, 1701 | Some of the project's own checks are narrower than they should be, or raise false alarms. | `accuracy_open_968_*`, for 968 | [a last reading of changed checks](a-last-reading-of-changed-checks.md) |
-| 2112 | Three simulated tests of admission and backlogs fail at other seeds than their own. | none yet | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
+| 2112 | The simulated tests `FullCells.LeaveRefusedJobs*`, `Admission.KeepsTheBacklogsOfJobs*` and `BehindABacklog.ThePresentGoesFirst*` fail at some seeds other than their own. | none yet | [2180](2180-2182-a-full-fleet.md#2112-uneven-peers) |
+| 2170 | With `--fault skew` and thousands of workers, `bench/load/run.py` stops reading too early, and so fails its count of events. | none yet | [1882](1882-1332-1562-the-largest-job.md) |
