@@ -113,3 +113,5 @@ The changes to the judge, to early answers and to the passing over of starved pe
 ## 6. Where does the time go at full size after the changes?
 
 Among 400 machines some are ill in every second, each peer takes 50 MB/s over 400 connections, and a frozen worker's neighbours drain for seconds. The rig in virtual time imitates the first, and was used for tuning, so it cannot grade the result. The run needs the machines of the starting point, and a seed that nobody has seen.
+
+Its hosts turned out calmer than those of the starting point. So a second question followed on the same machines: how much of the gain is theirs? ab6f0911 played the first ten faults of the same plan.
