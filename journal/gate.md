@@ -158,3 +158,11 @@ The first two were traced in [the unlanded work](unlanded/teams-and-history.md),
 ## A lane that was not yet full
 
 `Handshakes.AQueueOfThemHoldsUpNoConnectedCaller` failed once, as the newcomer was served at once. The test queued work to block the lane's threads, and did not wait for them to take it. The lane serves first whoever has least running, so a thread that woke late took the handshake. The test now waits until all are blocked.
+
+## A test process that was killed from outside
+
+One pytest process of `test_readers.py` died 18 s after its start with nothing in its log, while a cluster of its own was starting. No test of that file signals anything then, and the kernel logged no kill for memory. So something else signalled its id or its group. Ids wrap at 32,768 here, and other work was alive on the machine.
+
+Reading every `kill` of the tests found one real hazard. Spark's and Dask's harnesses killed a process group up to 20 s after its leader had been waited for, and each pytest process leads a group. `kill_group` now leaves an id alone that has been given out again. **That is probably not this failure:** no Spark test ended within 8 s of it, and the Dask tests that did use another harness. The cause is not known. The runner did not record the signal, and now does.
+
+A namespace of process ids for each pytest process would rule out kills between tests. It was not tried, as it changes what the launcher's tests see.

@@ -114,4 +114,62 @@ The changes to the judge, to early answers and to the passing over of starved pe
 
 Among 400 machines some are ill in every second, each peer takes 50 MB/s over 400 connections, and a frozen worker's neighbours drain for seconds. The rig in virtual time imitates the first, and was used for tuning, so it cannot grade the result. The run needs the machines of the starting point, and a seed that nobody has seen.
 
-Its hosts turned out calmer than those of the starting point. So a second question followed on the same machines: how much of the gain is theirs? ab6f0911 played the first ten faults of the same plan.
+**At 8ebf7e1a,** once, with `--seed 27011101 --healthy 70 --faults 20 --peer-losses 4`, TLS and three zones. The job ran at 60.0M events a second, and nothing was shed or dropped. It recorded 32,769,341,292 events. The reports held 32,769,327,650, which is no fewer than were acknowledged. No report lacked a worker that ran. **The hosts were calmer than at the starting point:** the mean worker lost 2.5% of its time, and no peer over 7%.
+
+| from the onset of 20 harmful faults | median | 90% | last | the limit |
+|---|---|---|---|---|
+| the first suspect is right for good | 1.59 s | 1.82 s | 1.96 s | |
+| the verdict is right for good | **1.73 s** | 2.28 s | **2.71 s** | 1.2 s |
+| the same, for two frozen machines | | | 1.72 and 2.03 s | 1.7 s |
+| it is confirmed for good | 3.56 s | 3.98 s | 4.66 s | |
+
+Four of those faults began as a peer was killed or frozen, and were named in 1.2 to 1.7 s. Seven stretches of one or two windows had an unconfirmed lead about a machine that no fault had struck, and each of those was losing time to its host. One hot key stayed confirmed for two windows beyond the five seconds that the grader allows after its end. One answer during packet loss was `stalled`. No restart of another machine was advised.
+
+| ms from the close, in 59 healthy windows | half | 90% | last | the limit |
+|---|---|---|---|---|
+| A machine's last segment is on two disks | -17 | 6 | 32 | 100 |
+| The peers know that all have delivered | 101 | 158 | 188 | 104 |
+| The window is sealed | 134 | 177 | 210 | 116 |
+| The path is walked and added up | 264 | 291 | 410 | 158 |
+| It is judged and published | **301** | **356** | **487** | 182 |
+| A reader has it | 260 | 314 | 449 | 184 |
+
+The workers' clocks and the reader's are some 40 ms behind the peers', which is why a segment seems stored before the close, and a report read before it is published. The row for publishing is the one to believe.
+
+| percent of the time | computing | kernel, which includes sending | disk | idle | taken by the host | MB/s in |
+|---|---|---|---|---|---|---|
+| peer 0 | 9 | 21 | 2 | 62 | 7 | 44 |
+| peer 1 | 8 | 20 | 2 | 66 | 4 | 45 |
+| peer 2 | 8 | 18 | 2 | 70 | 2 | 45 |
+| the mean worker | 26 | 10 | 0 | 62 | 3 | 2 |
+
+**Why the last were last.** The tail from 90% of the machines to the last is 26 ms. Four of the five that were most often last lost no more than 1% to their hosts, so it may be only their clocks. The peers mostly wait, for the walk's 13 or 14 rounds of questions, which take 107 ms against a limit of 30.
+
+### How much of that is the hosts'?
+
+ab6f0911 then played the first ten faults of the same plan on the same machines. **I fetched its records about half a minute too early, and gave the machines back.** So the workers' logs are lost, with the count of events, the harms, the stolen time and the exact start. The reader's record covers 288 s. I took the start from the share of events in the job's first window, which is good to about 0.1 s.
+
+| the same ten faults, one run each | ab6f0911 | 8ebf7e1a |
+|---|---|---|
+| the verdict is right for good: median; last | about 2.3 s; 4.0 s | 1.9 s; 2.5 s |
+| the frozen machine | about 1.8 s | 2.0 s |
+| healthy windows that name a slow worker, of 69 | 63 | 4 |
+| close to the reader, in healthy windows: median; last | 0.22 s; 0.36 s | **0.26 s; 0.45 s** |
+
+So **most of the fall from 3.9 s is the hosts',** and on these machines the code gained about 0.4 s. The old code also confirmed two machines that no fault had struck, and advised to restart one. They may have been ill, and the hosts may have been noisier in those minutes. Reports were 40 ms later with the new code, which one pair of runs cannot tell from the hosts' drift.
+The evidence for hosts as noisy as the starting point's is [the rig in virtual time](next-in-line.md), from 3.0 s to 2.0 s on the same events, and [the runs with a starved peer](starved-peers.md).
+
+The two runs cost 147 core-hours.
+
+## What stands in the way
+
+| row | now | goal | what is left, and the measurement |
+|---|---|---|---|
+| The verdict on 400 machines | 1.73 s; 20 of 20 in 3 s | 2.0 s; 90% | A fault waits for the first window that it mostly fills. In 16 of 20, the window of its onset was still an all-clear or `unknown`. [A looser check on its slices](the-first-window.md) named short blips. |
+| The same in the noisier rig | 2.0 s; 84 of 94 in 3 s, and 93 in 10 s | 90%; all | [Slow links](next-in-line.md), at 7 of 11. |
+| A frozen machine | 1.7 and 2.0 s | 2.5 s | The 1.5 s of silence. [A worker that was already blocked](a-frozen-machine.md) took up to 5.8 s. |
+| One starved peer | 0.22 to 0.37 s; worst 0.4 to **4.0 s** | 0.35 s; 0.7 s | [In the worst run a second peer gave way too](starved-peers.md). A fix followed, and has not run on machines with such peers. |
+| Two starved peers | 0.8 s on one machine; **6.6 to 44 s** on several | 3 s | Every event needs a second disk, and shedding begins late (2160). |
+| 16,384 workers | 0.50 to 0.54 s; the answer in 1.9 to 2.7 s | 0.5 s; 2.5 s | [Judging is serial](the-largest-job.md), at 99 ms. These runs kept their data in memory, as one disk cannot take twelve peers' writes. |
+| 2,000 jobs | 1.4 to 2.1 s, with **416 to 543 refused** | 2 s | [Six event loops carry about 1,500 jobs](a-full-fleet.md). |
+| The answer after an outage | **6.4 s** after 190 s | 5 s after 240 s | [One run](a-full-fleet.md), and none of 240 s. |

@@ -2,14 +2,11 @@
 
 from __future__ import annotations
 
-import contextlib
-import os
-import signal
 import subprocess
 from collections.abc import Mapping
 from pathlib import Path
 
-from local_cluster import BINARY, ROOT, free_ports, wait_for
+from local_cluster import BINARY, ROOT, free_ports, kill_group, wait_for
 
 FROM_CHECKOUT = {"PYTHONPATH": str(ROOT / "adapters/python"), "HOLDUP_LIBRARY": str(BINARY.parent / "libholdup.so.0")}
 START_S = 120
@@ -36,9 +33,7 @@ class Dask:
 
     def __exit__(self, *_: object) -> None:
         for process in self.processes.values():
-            with contextlib.suppress(ProcessLookupError):
-                os.killpg(process.pid, signal.SIGKILL)
-            process.wait()
+            kill_group(process)
 
     def start(self, name: str, *arguments: object, **settings: str) -> subprocess.Popen[bytes]:
         """Runs Dask's Python, with these further variables."""

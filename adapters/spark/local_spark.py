@@ -3,13 +3,11 @@
 from __future__ import annotations
 
 import contextlib
-import os
-import signal
 import subprocess
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
-from local_cluster import ROOT, descendants
+from local_cluster import ROOT, descendants, kill_group
 
 PLUGIN = ROOT / "build/holdup-spark.jar"
 JOBS = ROOT / "build/spark/jobs.jar"
@@ -52,9 +50,7 @@ class Spark:
     def stop(self, process: subprocess.Popen[bytes]) -> None:
         """Kills it, and all that it started."""
         self._processes = [other for other in self._processes if other is not process]
-        with contextlib.suppress(ProcessLookupError):
-            os.killpg(process.pid, signal.SIGKILL)
-        process.wait()
+        kill_group(process)
 
     def start(self, name: str, program: str, *arguments: object, on: Sequence[str] = ()) -> subprocess.Popen[bytes]:
         """Runs one of Spark's bin/, with its output in the log `name`. `on` goes before the command."""

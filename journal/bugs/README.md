@@ -84,7 +84,7 @@ An expected failure passes while its bug shows, and fails once the bug is fixed.
 | 1844 | Jobs with one default name all go to one cell, can displace each other while refused, and can get a new name at each launch. Flink SQL jobs with one sink's name collide, as do MPI containers with one host name. | two in `test_open_clusters.py` (soak) | [1844](1844-1845-2080-2083-cells-and-names.md) |
 | 1402, 1403 | A job with a default name is displaced if it is paused as an unrelated one starts, and is renamed if it is relaunched beside a leftover process. | two in `test_default_names.py` | [default names](../default-names.md) |
 | 1845 | `reports --follow` prints nothing for a job that then begins in another cell. | `test_a_reader_follows_a_job_that_begins_*` (soak) | [1844](1844-1845-2080-2083-cells-and-names.md) |
-| 1880 | On 400 machines a verdict took 3.9 s at the median, and 4 of 21 faults were missed. | none yet | [1847](1847-1880-1884-late-answers.md) |
+| 1880 | Among 400 very noisy machines in virtual time, a tenth of verdicts take over 3 s, and one in 94 over 10 s. | none yet | [1847](1847-1880-1884-late-answers.md) |
 | 2160 | Two peers of three with too little CPU even to store the events make reports over 10 s late. | `StarvedPeers.TwoThatHardlyRun*` | [1881](1881-1408-2160-starved-peers.md) |
 | 2144 | A slow link among noisy machines, and a worker that pauses in a restless stage, can be named seconds late. | none yet | [2140](2140-2143-among-noisy-machines.md) |
 | 2151 | A frozen worker that another fault had already blocked is named only when the job halts, or by its report. | none yet | [a frozen machine](../a-frozen-machine.md#what-stands-in-the-way) |

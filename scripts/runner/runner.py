@@ -112,6 +112,8 @@ class Runner:
                 os.killpg(process.pid, signal.SIGKILL)
                 _, status, usage = os.wait4(process.pid, 0)
                 process.returncode = status
+            if os.WIFSIGNALED(status):
+                file.write(f"\nIt ended by signal {os.WTERMSIG(status)}.\n".encode())
             for report in temporary.glob("sanitizer-report.*"):
                 file.write(report.read_bytes())
                 status = 1

@@ -89,6 +89,14 @@ def descendants(pid: int) -> list[int]:
     return found
 
 
+def kill_group(leader: subprocess.Popen[Any]) -> None:
+    """Once a leader has been waited for and its group is empty, its id can be another test's."""
+    if leader.returncode is None or not Path(f"/proc/{leader.pid}").exists():
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(leader.pid, signal.SIGKILL)
+    leader.wait()
+
+
 def job_path(job: str, resource: str) -> str:
     return f"/api/v1/jobs/{urllib.parse.quote(job, safe='')}/{resource}"
 

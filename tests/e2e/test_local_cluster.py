@@ -4,7 +4,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from local_cluster import PORTS_PER_PEER
+from local_cluster import PORTS_PER_PEER, kill_group
 
 TAKE_PORTS = f"""
 import local_cluster, sys
@@ -22,3 +22,12 @@ def test_tests_that_run_side_by_side_never_get_the_same_port() -> None:
     for taker in takers:
         taker.communicate()
     assert len(set(ports)) == 4 * 30 * 3 * PORTS_PER_PEER
+
+
+def test_a_group_that_has_taken_an_ended_leaders_id_is_not_killed() -> None:
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE, start_new_session=True) as heir:
+        ended = subprocess.Popen(["true"], start_new_session=True)
+        ended.wait()
+        ended.pid = heir.pid
+        kill_group(ended)
+    assert heir.returncode == 0
