@@ -188,10 +188,12 @@ TEST(Capacity, MoreLoadOrMoreLatenessNeverGivesMoreRoom) {
          const double times = 1 + part();
          for (const auto figure : {&CpuUse::busy, &CpuUse::own, &CpuUse::loop}) load.each.*figure *= times;
        }}};
-  for (int round = 0; round < 20'000; ++round) {
+  for (int round = 0; round < 40'000; ++round) {
     Load load{.each{.cores = std::pow(256, part()) / 4}, .jobs = some_of(4000)};
-    load.starting = load.newest = some_of(200);
-    load.flow += part();
+    if (round >= 20'000) {  // some of its jobs are new
+      load.starting = load.newest = some_of(200);
+      load.flow += part();
+    }
     load.each.own = load.each.cores * part() * part();
     load.each.busy = load.each.own * (1 + 2 * part());
     load.each.loop = std::min(load.each.own, 1.0) * part();
