@@ -12,15 +12,18 @@ using testing::Each;
 constexpr Nanos kCutOffAt = ms(8000), kHaltAt = ms(20'000);
 
 // Scorer 2 is slow from `slow_from`. Scorer 3 freezes, and the results wait for it, as they would for its watermark.
-// What it had sent is still read for four seconds.
-std::vector<Json> beside_a_frozen_scorer(Nanos slow_from) {
+// What it had sent is still read for four seconds, and the sends of the last `unrecorded` of them froze in its buffer.
+std::vector<Json> beside_a_frozen_scorer(Nanos slow_from, Nanos unrecorded) {
   const Stream stream{
       .cost = [=](WorkerId id, Nanos now) { return id == 2 && now >= slow_from ? ms(70) : ms(10); },
       .key = [](WorkerId batch, Nanos now) { return batch % 4 == 2 && now >= kHaltAt + ms(4000) ? 0 : batch; }};
   Script script = stream.write(26);
   name_hosts(script);
   script[3].silent_from = kHaltAt;
-  for (Line& line : script[3].lines) line.time = line.kind == Kind::send ? std::min(line.time, kHaltAt - 1) : line.time;
+  for (Line& line : script[3].lines) {
+    if (line.kind == Kind::send && line.time < kHaltAt + ms(4000) - unrecorded)
+      line.time = std::min(line.time, kHaltAt - 1);
+  }
   std::erase_if(script[stream.sink()].lines,
                 [](const Line& line) { return line.kind == Kind::output && line.time >= kHaltAt; });
   return early_answers(script, 20, 26, 3);
@@ -28,9 +31,11 @@ std::vector<Json> beside_a_frozen_scorer(Nanos slow_from) {
 
 TEST(Blame, AFrozenWorkerThatHaltsTheJobIsNamedEarlyWhateverWasNamedBefore) {
   for (const Nanos slow_from : {ms(10'000), ms(18'500), kForGood}) {
-    const std::vector<Json> shown = beside_a_frozen_scorer(slow_from);
-    EXPECT_GE(shown.size(), 5) << slow_from;
-    EXPECT_THAT(answers(shown, 0), Each(HasSubstr("silent_worker 3"))) << slow_from;
+    for (const Nanos unrecorded : {ms(0), ms(300)}) {
+      const std::vector<Json> shown = beside_a_frozen_scorer(slow_from, unrecorded);
+      EXPECT_GE(shown.size(), 5) << slow_from << " " << unrecorded;
+      EXPECT_THAT(answers(shown, 0), Each(HasSubstr("silent_worker 3"))) << slow_from << " " << unrecorded;
+    }
   }
 }
 
