@@ -98,4 +98,4 @@ Sixty fresh seeds each of the plain, `--placed` and `--fleet` simulations passed
 
 The failure is a lead that was not traced, and its seed (`--elastic 216100095`) needs that patch. A process that had been dismissed as stopped ran on for 30 s, and died in window 209 with its last watermark under 207. It expired in report 208, and report 209 listed it again as `silent` and `terminated`. It had run in 209, but the oracle found no cause. No holder's order seems to bear on that.
 
-`upgraded_slowly_and_the_last_old_disk_lost`, which the gate does not run, fails with `wrongly-listed` for workers 0 to 3, at c96dcd88 as after this change. No peer gave way in it.
+`upgraded_slowly_and_the_last_old_disk_lost`, which the gate does not run, failed with `wrongly-listed` for workers 0 to 3, at c96dcd88 as after this change. No peer gave way in it. That was [a bug of the checker](bugs/2210-a-relaunch-that-the-checker-refused.md).

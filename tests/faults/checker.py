@@ -372,6 +372,8 @@ class JobCheck:
                 yield Violation("conflict", f"{where}: two processes used the number, and the report does not say so")
         elif not listed or "shed_ms" in self.reports[window] or self.is_owed_elsewhere(window, worker, throughout[0]):
             return
+        elif all_came and self.awaits_its_launch(window, worker, throughout[0]):
+            return
         elif all_came and not self.may_lack_watermark(window, throughout[0]):
             yield Violation("wrongly-listed", f"{where} is listed, though all that it sent was acknowledged")
         elif not all_came and self.expect.complete and self.on_time(window, worker, present):
@@ -379,6 +381,17 @@ class JobCheck:
 
     def had_events(self, source: Source, window: int, worker: int) -> bool:
         return self.events_of[source.name, window, worker] > 0
+
+    def awaits_its_launch(self, window: int, worker: int, runner: Source) -> bool:
+        """Whether an older launch rightly has the window, and the report lists all the worker's events as set aside."""
+        begun = {w for s in self.sources if s.launch == runner.launch and s.since <= window for w in s.workers}
+        older = (s for s in self.sources if s.launch != runner.launch and s.since < runner.since)
+        aside = sum(m.get("refused_events", 0) for m in self.reports[window]["missing"] if m["worker"] == worker)
+        return (
+            len(begun) < runner.opened["workers"]
+            and any(self.had_events(s, window, w) for s in older for w in s.workers)
+            and 0 < aside == self.acknowledged[window, worker]
+        )
 
     def may_lack_watermark(self, window: int, source: Source) -> bool:
         """A source does not record the fate of its watermarks, so this goes by that of the segments around one."""

@@ -459,6 +459,35 @@ def test_a_crash_at_the_close_excuses_one_slice_or_the_watermark_if_it_is_listed
 
 
 @pytest.mark.parametrize(
+    "old_until, new_from, aside, rules",
+    [
+        (103, 103, EVENTS, set()),
+        (102, 103, EVENTS, {"wrongly-listed"}),  # the old launch has nothing in the window
+        (103, 102, EVENTS, {"wrongly-listed"}),  # the new one began it with all its workers
+        (103, 103, EVENTS - 1, {"wrongly-listed"}),
+    ],
+)
+def test_a_new_launch_is_set_aside_until_it_is_whole(
+    old_until: int, new_from: int, aside: int, rules: set[str]
+) -> None:
+    """The bounds are worker 0's. Worker 1 has ended, and the new launch runs it from window 102."""
+    history = honest()
+    new = [source(0, range(new_from, 106)), source(1, WINDOWS[2:])]
+    history.sources = [source(0, range(100, old_until)), source(1, WINDOWS[:1]), *new]
+    for each in new:
+        each.opened["run"] = "new"
+    recount(history, 101, 0)
+    recount(history, 102, EVENTS, listed=True)
+    report = history.reports["102"]
+    report["missing"][0].update(heard=True, refused_events=aside)
+    report["workers"][0]["events"] = EVENTS * (1 + old_until - new_from)
+    report["events"] = EVENTS + report["workers"][0]["events"]
+    if new_from < old_until:
+        report["missing"].append(dict(worker=0, reason="refused", refused_events=EVENTS))
+    assert {violation.rule for violation in check(history, STRICT)[0]} == rules
+
+
+@pytest.mark.parametrize(
     "skipped, served_at, allowed",
     [
         (range(110, 130), lambda window: window + 1.5 if window < 105 else max(430, window + 1.5), True),
