@@ -1,6 +1,6 @@
 # 2100 to 2111: older open bugs that had no number
 
-A model collected these from the manual and the journal of 0.6.0, where they stood as limits, or as what a fix had left. Only 2105 was run again. [The table](README.md) says what happens in each.
+A model collected these from the manual and the journal of 0.6.0, where they stood as limits, or as what a fix had left. Of these, 2105, 2108 and the stop of 2109 were shown again. [The table](README.md) says what happens in each.
 
 | bug | see |
 |---|---|
@@ -16,3 +16,5 @@ A model collected these from the manual and the journal of 0.6.0, where they sto
 | 2109 | [Needless pages](../needless-pages.md), and [how a process ends](../how-a-process-ends.md) |
 | 2110 | By reading `src/cells/membership.cpp`: `duplicates_` is never cleared, names are copied in quadratic time on the event loop, and nothing removes a cell from `wanted_by`. Release a name when its job is forgotten. |
 | 2111 | [Credentials](../credentials.md). Disks are not encrypted either, and peers trust each other fully. |
+
+**Two tries at a test showed nothing.** For 2101, five stragglers in a minute on calm peers left no pin with one copy for half a second under Healthy. For 2107, a straggler of 60 times from a stream's third second paged. One of 4 times did not, but nor did it from the 25th second, as the job kept up.

@@ -25,7 +25,7 @@ An expected failure passes while its bug shows, and fails once the bug is fixed.
 | | **A report that is wrongly complete, or stays partial** | | |
 | 1301, 1630 | A restarted process that never reaches the cluster and sends no message is in no report, if its predecessor ended cleanly. | `Roster.ASuccessorThatNeverReachesTheCluster*` | [who leaves the roster](../who-leaves-the-roster.md) |
 | 2088 | So is one that sends no more messages than its predecessor lost in its last six seconds, or beside a backlog that never clears. | `test_a_successors_messages_list_it_*` | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
-| 2089 | In an elastic job with no `run`, a process that is cut off in the second in which the others stop leaves with them. | none yet | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
+| 2089 | In an elastic job with no `run`, a process that is cut off in the second in which the others stop leaves with them. | `test_a_process_that_is_cut_off_as_*` (soak) | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
 | 2104 | A process that was never heard can be unlisted if the job has no coordinator, or if the coordinator reuses its block. | `test_a_process_that_was_never_heard_*` (soak) | [2100](2100-2111-older-bugs-that-had-no-number.md) |
 | 1302 | An elastic job with no coordinator lists its old processes if it is killed, and relaunched elsewhere with the same `run` and other worker numbers. | `test_a_relaunch_with_other_numbers_*` (soak) | [relaunches](../relaunches.md) |
 | 1826 | A finished worker is listed if others go on recording its messages, or if a new coordinator vouches for it again. | `test_a_finished_worker_is_not_listed_after_*` (soak) | [who leaves the roster](../who-leaves-the-roster.md) |
@@ -60,15 +60,15 @@ An expected failure passes while its bug shows, and fails once the bug is fixed.
 | 2200 | A source that names a broker for every wait for input, and whose calls to a database take longer than those, has the two mixed up. A hang in the database then does not page, and a pause of input does. | `InputWaits.ADatabaseThatTakesLonger*` | [2118](2118-a-consumer-that-hangs-on-its-database.md) |
 | 1808 | A kill by YARN for memory, or by the kubelet for a failed liveness probe, reads as a stop on purpose. | `test_a_kill_for_memory_by_yarn_pages` (soak) | [1808](1808-launcher-was-not-shipped.md) |
 | 1064, 1242 | A failure after a job's close can read as a clean end, as can that of a PySpark program before Linux 6.15. | `test_a_failure_after_the_close_*` (soak) | [how a process ends](../how-a-process-ends.md) |
-| 2191 | A Dask service whose graphs all fail pages only if it has objectives. | none yet | [2099](2099-a-spark-service-whose-batches-all-fail.md) |
+| 2191 | A Dask service whose graphs all fail pages only if it has objectives. | `test_a_dask_service_whose_graphs_*` (soak) | [2099](2099-a-spark-service-whose-batches-all-fail.md) |
 | 2107 | A gradual slowdown does not page unless one stage or machine accounts for it. Nor does repeated work, or a fault in a stream's first 20 s. | none yet | [2100](2100-2111-older-bugs-that-had-no-number.md) |
-| 2108 | A C++ worker that a destructor leaves on the heap can end cleanly during a second exception. | none yet | [2100](2100-2111-older-bugs-that-had-no-number.md) |
+| 2108 | A C++ worker that a destructor leaves on the heap can end cleanly during a second exception. | `test_a_worker_that_a_destructor_left_*` (soak) | [2100](2100-2111-older-bugs-that-had-no-number.md) |
 | | **A needless page** | | |
 | 1814 | PyTorch pages at a long first validation through a frozen encoder, and at a long first save if it gathers tensors as objects. | two in `test_open_torch.py` (soak) | [1814](1814-1851-1863-pytorch.md) |
 | 1185 | A rank's unmarked saves count as harm the first time, and each time if they are not punctual. | `test_a_ranks_first_unmarked_save_*` | [needless pages](../needless-pages.md) |
 | 1810 | A SIGTERM or SIGHUP to `srun` pages, as does one to the id of a process that then stops the job and fails, such as a torchrun within a script. | `test_a_stop_that_only_a_supervisor_within_a_script_sees_*` (soak) | [the launcher](../the-launcher.md) |
-| 2190 | A Dask or Spark job pages if its coordinator is cut off from the peers just as its work runs out, or for minutes while its tasks are long. | none yet | [2115](2115-a-coordinator-that-was-only-cut-off.md) |
-| 2109 | A flat-out stream pages if it first slows down by its own nature after 20 s. So can a job that is stopped while only its own network is down. | none yet | [2100](2100-2111-older-bugs-that-had-no-number.md) |
+| 2190 | A Dask or Spark job pages if its coordinator is cut off from the peers just as its work runs out, or for minutes while its tasks are long. | `test_a_scheduler_that_is_cut_off_as_*` (soak), for Dask's first form | [2115](2115-a-coordinator-that-was-only-cut-off.md) |
+| 2109 | A flat-out stream pages if it first slows down by its own nature after 20 s. So can a job that is stopped while only its own network is down. | `test_a_job_that_is_stopped_while_*` (soak), for the stop | [2100](2100-2111-older-bugs-that-had-no-number.md) |
 | 2090 | A job with the 0.6 library pages if it misses a change of authority. | none yet | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
 | 2086 | A short job once paged for 7 s after a fleet's restore. | none yet | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
 | 2097 | A Flink job whose first machines take over 30 s to come is reported as down, and pages after 90 s. | none yet | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
@@ -78,7 +78,7 @@ An expected failure passes while its bug shows, and fails once the bug is fixed.
 | 1431 | A stream that is catching up can be confirmed as falling behind. | none yet | [1864](1864-1872-wrong-answers-and-figures.md) |
 | 1525, 1665 | The `gain` of a Spark job can be off by a third or more. | `test_the_gain_of_a_spark_job_*`, `test_the_gain_is_near_the_true_one` | [measures of real programs](../measures-of-real-programs.md) |
 | 1868 | The page gives a large job's sample as a host's whole, hides a breach behind a standing finding, says that a breach has "nothing to fix", rounds limits, and blames the peer for a revoked token. | two in `test_open_operations.py` (soak) | [1864](1864-1872-wrong-answers-and-figures.md) |
-| 2092 | A cut-off peer lists only the saved incidents that it has, and `incidents` omits a breach that has no finding. | none yet | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
+| 2092 | A cut-off peer lists only the saved incidents that it has, and `incidents` omits a breach that has no finding. | `test_incidents_lists_a_breach_*` (soak), for the breach | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
 | 246, 353 | The page leaves operators within one worker unjoined. | `test_every_operator_of_the_demo_job_is_joined` | [job shape](../job-shape.md) |
 | | **A late or absent answer** | | |
 | 1844 | Jobs with one default name all go to one cell, can displace each other while refused, and can get a new name at each launch. Flink SQL jobs with one sink's name collide, as do MPI containers with one host name. | two in `test_open_clusters.py` (soak) | [1844](1844-1845-2080-2083-cells-and-names.md) |
@@ -102,13 +102,13 @@ An expected failure passes while its bug shows, and fails once the bug is fixed.
 | 67, 69, 337, 342 | Some faults get no right lead within 10 s, and more while a job sheds. A frozen sink that nobody waits for is only listed as missing. | `accuracy_open_67_*`, `accuracy_open_337_*`, `NarrowAnswers.*` | [wrong culprits](../wrong-culprits.md) |
 | 339, 341, 510, 964 | Hangs are confirmed late in task farms, in new operators and beside checkpoints. | `WrongKind.OfRanksThatAllHang*`, `RareTasks.*`, `OpenBug.*`, `accuracy_open_964_*` | [wrong culprits](../wrong-culprits.md) |
 | 519, 977 | A slow machine can be named late or as a slow stage, and advice to restart can be 20 s late. | none yet | [519](519-slow-machines-in-two-recordings.md) |
-| 1869 | A killed Dask worker is named for only 3 s. | none yet | [1864](1864-1872-wrong-answers-and-figures.md) |
+| 1869 | A killed Dask worker is named for only 3 s. | `test_a_killed_dask_worker_stays_named_*` (soak) | [1864](1864-1872-wrong-answers-and-figures.md) |
 | 812 | An MPI job whose ranks poll while their other threads work is `unknown`. | none yet | [812](812-mpi-polls-beside-other-threads.md) |
 | 1311 | A stream that tells neither a backlog nor event times stays `unknown` after a backlog of over 20 s. | none yet | [needless pages](../needless-pages.md) |
 | | **Harm to the job** | | |
 | 1851 | A model that calls itself over about 250 deep dies of `RecursionError` under the PyTorch adapter. | `test_a_deeply_recursive_model_trains` (soak) | [1814](1814-1851-1863-pytorch.md) |
 | 317 | The PyTorch adapter has never run on a GPU. By reading, it can crash FSDP at its exit under PyTorch 2.10 to 2.12. | none yet | [1814](1814-1851-1863-pytorch.md) |
-| 2094 | Under `holdup run`, a signal arrives twice if a sweep of the processes takes over 0.2 s. | none yet | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
+| 2094 | Under `holdup run`, a signal arrives twice if a sweep of the processes takes over 0.2 s. | `test_a_slow_sweep_*` (soak) | [2084](2084-2099-2112-what-the-fixes-of-0.7.0-left.md) |
 | 1120 | A standard stream that the job closed looks open after `holdup_open`. | `test_a_closed_stream_is_reopened_under_its_number` | [1120](1120-closed-standard-streams.md) |
 | 1244, 316 | Very short Dask tasks can take 60% longer, and short Spark queries 13%. | none yet | [1244](1244-measuring-dask-records.md) |
 | | **Installing and operating** | | |
@@ -120,7 +120,7 @@ An expected failure passes while its bug shows, and fails once the bug is fixed.
 | 1847 | A peer with its etcd member can take 1.3 GiB, against a budget of 1 GB, beside a coordinator that vouches quickly. | none yet | [1847](1847-1880-1884-late-answers.md) |
 | 1335, 330 | A wiped peer of a cluster with many jobs is slow to be ready, in proportion to its history. | `Fleet.AWipedPeerIsReadyInSeconds*` | [318](318-322-330-944-late-reports-again.md) |
 | 1337 | On Kubernetes, removing an unreachable etcd member can stall reports for 10 s, and the image's etcd is outdated. | none yet | [47](47-56-the-ledger-stops.md) |
-| 1338 | Packages silently omit unbuilt jars, the agent does not build against Flink 1.20, and the library does not load on RHEL 9. | none yet | [fixed before 0.7.0](fixed-before-0.7.0.md) |
+| 1338 | Packages silently omit unbuilt jars, the agent does not build against Flink 1.20, and the library does not load on RHEL 9. | `test_the_library_asks_for_no_newer_*` (soak), for RHEL 9 | [fixed before 0.7.0](fixed-before-0.7.0.md) |
 | 354 to 357, 539 | Summaries of incidents are outside the disk budgets, and the manual contradicts the product in three places. | none yet | [351](351-539-the-manual-contradicts-itself.md) |
 | 70, 359 to 361, 363 to 365, 968, 1701 | Some of the project's own checks are narrower than they should be, or raise false alarms. | `accuracy_open_968_*`, for 968 | [a last reading of changed checks](a-last-reading-of-changed-checks.md) |
 | 2112 | The simulated tests `FullCells.LeaveRefusedJobs*`, `Admission.KeepsTheBacklogsOfJobs*` and `BehindABacklog.ThePresentGoesFirst*` fail at some seeds other than their own. | none yet | [2180](2180-2182-a-full-fleet.md#2112-uneven-peers) |

@@ -4,18 +4,21 @@
 
 import contextlib
 import itertools
+import re
 import shutil
+import subprocess
 import time
 from pathlib import Path
 
 import pytest
 from browser import sees, text_of
-from local_cluster import Cluster, job_path, make_credentials, wait_for
+from local_cluster import BINARY, Cluster, job_path, make_credentials, wait_for
 from scripted_peer import ScriptedPeer, report
 from selenium import webdriver
 from test_cells import LOAD
 from test_open_drills import open_bug
 from test_open_stores import await_healthy, is_healthy
+from test_pins import SMALL_JOB
 from test_renewal import credentials
 
 pytestmark = pytest.mark.soak
@@ -77,3 +80,21 @@ def test_a_peer_restarts_with_the_certificate_that_it_kept(tmp_path: Path) -> No
         process = peer.restarted
         wait_for(lambda: process.poll() is not None or peer.get("/readyz").status == 200, "its start or its end")
         assert process.poll() is None
+
+
+@open_bug(2092)
+def test_incidents_lists_a_breach_that_has_no_finding(cluster: Cluster) -> None:
+    cluster.environment["HOLDUP_OBJECTIVES"] = "throughput=1e9,for=3s"
+    cluster.start("synth", "--job", "j", *SMALL_JOB)
+    cluster.wait_for_report("j", lambda one: any(each.get("breached_s", 0) > 15 for each in one.get("objectives", [])))
+    listing = cluster.run("incidents", "--json")
+    listing.check_returncode()
+    assert listing.stdout
+
+
+@open_bug(1338)
+def test_the_library_asks_for_no_newer_system_than_rhel_9() -> None:
+    symbols = subprocess.check_output(["objdump", "-T", BINARY.parent / "libholdup.so.0"], text=True)
+    newest = {"GLIBC_2": 34, "GLIBCXX_3.4": 29}
+    needed = re.findall(r"(GLIBC_2|GLIBCXX_3\.4)\.(\d+)", symbols)
+    assert {f"{name}.{minor}" for name, minor in needed if int(minor) > newest[name]} == set()

@@ -29,9 +29,9 @@ def await_events_of(cluster: Cluster, worker: int) -> None:
     )
 
 
-def report_after(cluster: Cluster, seconds: int) -> Json:
+def report_after(cluster: Cluster, seconds: int, job: str = "job") -> Json:
     due = time.time() + seconds
-    return cluster.wait_for_report("job", lambda report: report["window"] >= due, 60 + seconds)
+    return cluster.wait_for_report(job, lambda report: report["window"] >= due, 60 + seconds)
 
 
 @pytest.mark.parametrize("restarts", [False, pytest.param(True, marks=open_bug(1826))])
