@@ -173,3 +173,5 @@ The two runs cost 147 core-hours.
 | 16,384 workers | 0.50 to 0.54 s; the answer in 1.9 to 2.7 s | 0.5 s; 2.5 s | [Judging is serial](the-largest-job.md), at 99 ms. These runs kept their data in memory, as one disk cannot take twelve peers' writes. |
 | 2,000 jobs | 1.4 to 2.1 s, with **416 to 543 refused** | 2 s | [Six event loops carry about 1,500 jobs](a-full-fleet.md). |
 | The answer after an outage | **6.4 s** after 190 s | 5 s after 240 s | [One run](a-full-fleet.md), and none of 240 s. |
+
+After the last change to the peers, 48 fresh seeds of each of eleven kinds of simulation passed, from 7711000. So did twelve of the soak's fault scenarios, drawn at random and without their limits on delay, and both tests of an upgrade from ab6f0911.
