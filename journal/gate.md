@@ -166,3 +166,7 @@ One pytest process of `test_readers.py` died 18 s after its start with nothing i
 Reading every `kill` of the tests found one real hazard. Spark's and Dask's harnesses killed a process group up to 20 s after its leader had been waited for, and each pytest process leads a group. `kill_group` now leaves an id alone that has been given out again. **That is probably not this failure:** no Spark test ended within 8 s of it, and the Dask tests that did use another harness. The cause is not known. The runner did not record the signal, and now does.
 
 A namespace of process ids for each pytest process would rule out kills between tests. It was not tried, as it changes what the launcher's tests see.
+
+## A member that had not stopped yet
+
+`Supervision.RecoversThoughALearnerIsAheadOfBothVoters` failed once in its own setup: the frozen member had the entry that it was meant to lack. That entry's commit normally times out, and this time it returned within 0.25 s. `kill` returns before a process stops, and its other threads run on until one has taken the signal. `freeze` now waits for the kernel's word that all have stopped, in the six places that assumed it. No assertion changed. The failure was not reproduced.

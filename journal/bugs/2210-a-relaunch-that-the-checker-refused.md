@@ -31,5 +31,8 @@ new run.
 **Test.** `test_a_new_launch_is_set_aside_until_it_is_whole`. Its right history fails with the old checker, and each of
 the three conditions has a history that breaks it alone and is still `wrongly-listed`.
 
+**Second reading** (a model). The first form also excused a new launch that had begun the window with more workers than the
+old one still ran, and so should have taken the job by numbers. That is refused again.
+
 **Left.** Such a worker's reason is `silent` with `heard`, which is true of the launch that was analysed, though
 the guarantees say that the other launch's workers are `refused`. Only `refused_events` shows the second launch.

@@ -386,10 +386,11 @@ class JobCheck:
         """Whether an older launch rightly has the window, and the report lists all the worker's events as set aside."""
         begun = {w for s in self.sources if s.launch == runner.launch and s.since <= window for w in s.workers}
         older = (s for s in self.sources if s.launch != runner.launch and s.since < runner.since)
+        running = {w for s in older for w in s.workers if self.had_events(s, window, w)}
         aside = sum(m.get("refused_events", 0) for m in self.reports[window]["missing"] if m["worker"] == worker)
         return (
             len(begun) < runner.opened["workers"]
-            and any(self.had_events(s, window, w) for s in older for w in s.workers)
+            and max(len(begun), 1) <= len(running)
             and 0 < aside == self.acknowledged[window, worker]
         )
 

@@ -487,6 +487,18 @@ def test_a_new_launch_is_set_aside_until_it_is_whole(
     assert {violation.rule for violation in check(history, STRICT)[0]} == rules
 
 
+def test_a_new_launch_that_outnumbers_the_old_is_not_set_aside() -> None:
+    """Of three workers, the old launch still runs worker 0, and the new one begins window 102 with the others."""
+    history = honest()
+    new = [source(0, range(103, 106)), source(1, WINDOWS[2:]), source(2, WINDOWS[2:])]
+    history.sources = [source(0, range(100, 103)), source(1, WINDOWS[:1]), *new]
+    for each in new:
+        each.opened.update(run="new", workers=3)
+    recount(history, 102, EVENTS, listed=True)
+    history.reports["102"]["missing"][0].update(heard=True, refused_events=EVENTS)
+    assert "wrongly-listed" in {violation.rule for violation in check(history, STRICT)[0]}
+
+
 @pytest.mark.parametrize(
     "skipped, served_at, allowed",
     [

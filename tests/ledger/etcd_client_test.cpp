@@ -260,7 +260,7 @@ TEST_F(RealEtcd, EachTransactionOfAGroupHasItsOwnOutcomeAndIsAudited) {
 TEST_F(RealEtcd, AChannelOutlivesTheMembersPauseAndItsDeath) {
   client.head();
   const int pid = cluster[0].status().pid;
-  kill(pid, SIGSTOP);
+  freeze(pid);
   EXPECT_TRUE(eventually([&] {
     return testing::Value([&] { EtcdClient(channel, std::chrono::milliseconds(50)).status(); },
                           fails_with("does not answer"));

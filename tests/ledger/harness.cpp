@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
+#include <sys/wait.h>
 
+#include <csignal>
 #include <random>
 
 #include "ledger/protocol.hpp"
@@ -40,6 +42,13 @@ fs::path make_root() {
 wire::Task<ServiceStatus> status_of(Service& service) { co_return service.status(); }
 
 }  // namespace
+
+void freeze(int pid) {
+  kill(pid, SIGSTOP);
+  siginfo_t info{};
+  if (waitid(P_PID, pid, &info, WSTOPPED | WEXITED | WNOWAIT) != 0 || info.si_code != CLD_STOPPED)
+    throw Error(fmt::format("process {} did not stop", pid));
+}
 
 bool eventually(const std::function<bool()>& condition) {
   const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(60);

@@ -14,6 +14,9 @@ namespace holdup::ledger::test {
 // Whether `condition` comes to hold within a time that a loaded machine does not exceed.
 bool eventually(const std::function<bool()>& condition);
 
+// Returns once every thread of that child has stopped, which on busy cores can be long after the signal.
+void freeze(int pid);
+
 // One life of one peer. Destroying it kills its member without warning.
 class Peer {
  public:

@@ -57,11 +57,11 @@ class Supervision : public testing::Test {
     const int stale = (leader + 1) % 3;
     const int lagging = (leader + 2) % 3;
     const int copied = cluster[stale].status().pid;
-    kill(copied, SIGSTOP);
+    freeze(copied);
     cluster.keep_disk(stale);
     kill(copied, SIGCONT);
     const int frozen = cluster[lagging].status().pid;
-    kill(frozen, SIGSTOP);
+    freeze(frozen);
     const std::string padding(900'000, 'x');  // more than the kernel holds for the frozen member
     for (int i = 0; i < 12; ++i) cluster[leader].put("padding", committed["padding"] = padding);
     write_through(leader);
@@ -79,7 +79,7 @@ class Supervision : public testing::Test {
     cluster.start({0});
     ASSERT_TRUE(cluster.comes_to_say(0, "not now"));
     ASSERT_TRUE(eventually([&] { return cluster[leader = 1].status().leader || cluster[leader = 2].status().leader; }));
-    kill(cluster[3 - leader].status().pid, SIGSTOP);
+    freeze(cluster[3 - leader].status().pid);
     cluster[leader].commit({{}, {{"never", std::nullopt}}});
     cluster.kill({0, 1, 2});
   }
@@ -373,7 +373,7 @@ TEST_F(Supervision, RecoversThoughALearnerIsAheadOfBothVoters) {
 TEST_F(Supervision, GoesThroughOthersWhileAMemberIsHungOrDead) {
   const int victim = cluster.leader();
   const int pid = cluster[victim].status().pid;
-  kill(pid, SIGSTOP);
+  freeze(pid);
   write_through(victim);
   EXPECT_EQ(cluster[victim].contents(), committed);
   kill(pid, SIGKILL);
@@ -583,7 +583,7 @@ TEST_F(FiveMembers, GoOnWithoutTheLeaderAndAnotherWhichBothComeBackEmpty) {
 
 TEST_F(FiveMembers, KeepAWriteThatIsLeftOnOneDiskThroughAPowerCut) {
   const int copied = cluster[0].status().pid;
-  kill(copied, SIGSTOP);
+  freeze(copied);
   cluster.keep_disk(0);
   kill(copied, SIGCONT);
   cluster.kill({2, 3});
