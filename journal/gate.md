@@ -170,3 +170,7 @@ A namespace of process ids for each pytest process would rule out kills between 
 ## A member that had not stopped yet
 
 `Supervision.RecoversThoughALearnerIsAheadOfBothVoters` failed once in its own setup: the frozen member had the entry that it was meant to lack. That entry's commit normally times out, and this time it returned within 0.25 s. `kill` returns before a process stops, and its other threads run on until one has taken the signal. `freeze` now waits for the kernel's word that all have stopped, in the six places that assumed it. No assertion changed. The failure was not reproduced.
+
+## A message from a worker that had not begun
+
+`test_binding_delivers_every_kind_of_event` failed once, as its report also listed worker 1. The test had worker 0 receive a message that nobody sent, and opened worker 1 afterwards. The stored events show a slice's boundary between the two, 2 ms apart. A message from a worker with no life in that slice means an unrecorded process, so the report was right. Worker 1 now begins first, and sends the message. A pause across a slice's or a window's end, at each of four places, was tried with both forms, and gave the same failure with the old one. A window may also end before a worker is opened, so the test now takes the report that counts the dropped events, and not the first that lists anybody.

@@ -36,7 +36,9 @@ def test_example_is_diagnosed(shared_cluster: Cluster, command: list[str], op: s
 
 def test_binding_delivers_every_kind_of_event(shared_cluster: Cluster) -> None:
     with holdup.Job("Prüfung", 2, cluster=shared_cluster.address) as job:
+        sender = job.worker(1)
         op, worker = job.op("größe"), job.worker(0, "first", "pod-1", "rack-4")
+        sender.send(0, 5, 6)
         worker.run(op, 3)
         worker.add_records(4)
         worker.send(1, 5, 2**40)
@@ -46,11 +48,11 @@ def test_binding_delivers_every_kind_of_event(shared_cluster: Cluster) -> None:
         worker.wait_group(op, 7, 8)
         worker.output()
         worker.lost(9)
-        job.worker(1).end()
-        assert job.counters().recorded == 7
-        assert job.close(flush_s=30) == holdup.Counters(7, 7, 0, 0, 0)
+        sender.end()
+        assert job.counters().recorded == 8
+        assert job.close(flush_s=30) == holdup.Counters(8, 8, 0, 0, 0)
     worker.run(op)  # after the close, this does nothing
-    report = shared_cluster.wait_for_report("Prüfung", lambda report: report["missing"])
+    report = shared_cluster.wait_for_report("Prüfung", lambda each: any("events" in one for one in each["missing"]))
     assert report["missing"] == [{"worker": 0, "reason": "dropped", "events": 9}]
     assert {"name": "first", "process": "pod-1", "host": "rack-4"}.items() <= report["workers"][0].items()
 

@@ -44,6 +44,7 @@ wire::Task<ServiceStatus> status_of(Service& service) { co_return service.status
 }  // namespace
 
 void freeze(int pid) {
+  if (pid <= 0) throw Error("no member runs");  // the signal would go to the test's own group
   kill(pid, SIGSTOP);
   siginfo_t info{};
   if (waitid(P_PID, pid, &info, WSTOPPED | WEXITED | WNOWAIT) != 0 || info.si_code != CLD_STOPPED)
