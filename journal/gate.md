@@ -174,3 +174,7 @@ A namespace of process ids for each pytest process would rule out kills between 
 ## A message from a worker that had not begun
 
 `test_binding_delivers_every_kind_of_event` failed once, as its report also listed worker 1. The test had worker 0 receive a message that nobody sent, and opened worker 1 afterwards. The stored events show a slice's boundary between the two, 2 ms apart. A message from a worker with no life in that slice means an unrecorded process, so the report was right. Worker 1 now begins first, and sends the message. A pause across a slice's or a window's end, at each of four places, was tried with both forms, and gave the same failure with the old one. A window may also end before a worker is opened, so the test now takes the report that counts the dropped events, and not the first that lists anybody.
+
+## A cell that had joined and did not serve yet
+
+`test_a_cell_joins_a_running_cluster_and_a_launcher_finds_its_job_there` failed once, as all six jobs went to the first cell. They began as soon as one peer said that the second had joined, a third of a second after its ledger first had a quorum. A cell gets no jobs until it serves, and each peer learns that for itself, once a second. The test now waits until all three see it serve. Its jobs and assertions are the same. The cause was found by reading. The draw is also weighted by each cell's room, which was not recorded.

@@ -98,12 +98,11 @@ def test_a_cell_joins_a_running_cluster_and_a_launcher_finds_its_job_there(tmp_p
         for peer in second.peers:
             peer.restart("--cell", "2", "--join", first.peers[0].address, wipe=True)
 
-        def joined() -> bool:
-            return [cell["joined"] for cell in first.peers[0].get("/api/v1/status").json().get("cells", [])] == [
-                True
-            ] * 2
+        def sees_both_serve(peer: Peer) -> bool:
+            cells = peer.get("/api/v1/status").json().get("cells", [])
+            return [cell["joined"] and cell["serves"] for cell in cells] == [True, True]
 
-        wait_for(joined, "the second cell to join")
+        wait_for(lambda: all(map(sees_both_serve, first.peers)), "the second cell to take jobs")
         assert second.wait_for_report("old")
         with contextlib.ExitStack() as stack:
             launchers = {
