@@ -178,3 +178,7 @@ A namespace of process ids for each pytest process would rule out kills between 
 ## A cell that had joined and did not serve yet
 
 `test_a_cell_joins_a_running_cluster_and_a_launcher_finds_its_job_there` failed once, as all six jobs went to the first cell. They began as soon as one peer said that the second had joined, a third of a second after its ledger first had a quorum. A cell gets no jobs until it serves, and each peer learns that for itself, once a second. The test now waits until all three see it serve. Its jobs and assertions are the same. The cause was found by reading. The draw is also weighted by each cell's room, which was not recorded.
+
+## A flood that two seconds did not deliver
+
+`Program.AStaticJobEndsWorkersThatAreStillRecording` failed once under ThreadSanitizer, after 2.8 s, as the busy worker's end was not delivered. Its thread records as fast as it can, and a static job flushes for only two seconds, so the test asserted the speed of real cores. In the gate that thread now records once a millisecond. Where real times are asserted it still floods, and the assertions are the same in both. The cause was read from the times, and not reproduced.

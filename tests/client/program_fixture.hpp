@@ -7,6 +7,7 @@
 #include <sys/eventfd.h>
 #include <sys/wait.h>
 
+#include "base/live.hpp"
 #include "client/local_peers.hpp"
 
 namespace holdup::client::test {
@@ -85,8 +86,9 @@ class Program : public LocalPeers {
     static v1::Job job(options);
     v1::Worker worker = job.worker(0);
     await_contact(job.get(), worker.get());  // first, so that the event that is acknowledged is this worker's
-    std::thread([busy = job.worker(1)]() mutable {
-      for (;; std::this_thread::yield()) busy.output();
+    // A static job flushes for two seconds, and how much of a flood that delivers depends on the cores.
+    std::thread([busy = job.worker(1), floods = asserts_real_times()]() mutable {
+      for (;; floods ? std::this_thread::yield() : pause(1)) busy.output();
     }).detach();
     eventually([] { return job.counters().acknowledged > 1; });
     leave(status);
